@@ -1,0 +1,101 @@
+// Package env defines what a node needs from its surroundings: time, an event loop, workers and
+// files. Production uses the operating system; the simulation uses one goroutine and a seed.
+//
+// Code that runs in a node never starts a goroutine, sleeps, waits for another task, reads the
+// time or a global random source directly, or lets map iteration order affect its behavior.
+package env
+
+import (
+	"io"
+	"time"
+)
+
+// Clock reads the node's physical clocks. It is safe for concurrent use.
+type Clock interface {
+	// GetWallTime may jump in either direction.
+	GetWallTime() time.Time
+	// GetMonotonicTime is the time since an arbitrary origin. It never decreases.
+	GetMonotonicTime() time.Duration
+}
+
+// Phase orders the callbacks that run at the end of a cycle.
+type Phase uint8
+
+// The phases of a cycle, in order.
+const (
+	PhasePropose Phase = iota // Replicas propose the cycle's commands and process Raft output.
+	PhaseSubmit               // Batched log writes, applies and reads go to the executor.
+	PhaseSend                 // Buffered messages go to the network.
+	PhaseCount
+)
+
+// Loop runs a node's callbacks one at a time, in cycles. A cycle runs the posted callbacks,
+// received messages and expired timers, then the deferred callbacks. Callbacks never block.
+type Loop interface {
+	Clock
+	// Post queues callback, in order. It is safe for concurrent use.
+	Post(callback func())
+	// Defer runs callback at the end of the current cycle. The cycle always continues with the
+	// earliest phase that has a callback, and ends when none has. Only the loop may call it.
+	Defer(phase Phase, callback func())
+	// Schedule runs callback on the loop after delay. Only the loop may call it.
+	Schedule(delay time.Duration, callback func()) Timer
+}
+
+// Timer is a scheduled callback.
+type Timer interface {
+	// Cancel prevents the callback if it has not run. Only the loop may call it.
+	Cancel()
+}
+
+// TaskClass selects a worker pool, so that one kind of work cannot delay another.
+type TaskClass uint8
+
+// The task classes.
+const (
+	TaskLog        TaskClass = iota // Log writes and syncs.
+	TaskApply                       // Applying committed entries.
+	TaskRead                        // Gets and scans.
+	TaskFlush                       // Checkpoints and snapshot installation.
+	TaskBackground                  // Compaction, snapshot streaming and digests.
+	TaskClassCount
+)
+
+// Executor runs tasks that may block on I/O, off the loop, concurrently and in any order.
+type Executor interface {
+	// Submit never blocks, and is safe for concurrent use. Callers bound their own task counts.
+	Submit(class TaskClass, task func())
+}
+
+// FS is a node's file system. It is safe for concurrent use. A created, renamed or removed name
+// is durable only after SyncDirectory. Errors match fs.ErrNotExist and syscall.ENOSPC.
+type FS interface {
+	// Create opens an empty file for reading and writing, truncating an existing one.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Remove(path string) error
+	Rename(oldPath, newPath string) error
+	// List returns the sorted names in directory.
+	List(directory string) ([]string, error)
+	// MakeDirectory durably creates directory and its parents if they are missing.
+	MakeDirectory(directory string) error
+	SyncDirectory(directory string) error
+	GetDiskUsage(directory string) (DiskUsage, error)
+}
+
+// DiskUsage describes the file system that holds a directory.
+type DiskUsage struct {
+	TotalBytes, AvailableBytes uint64
+}
+
+// File is an open file. It stays readable after its name is removed.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Sync makes the file's contents and size durable. After an error they are unknown.
+	Sync() error
+	Truncate(size int64) error
+	GetSize() (int64, error)
+}

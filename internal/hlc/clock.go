@@ -1,0 +1,61 @@
+package hlc
+
+import "time"
+
+// TimeSource reads a node's physical clocks.
+type TimeSource interface {
+	// GetWallTime may jump in either direction.
+	GetWallTime() time.Time
+	// GetMonotonicTime is the time since an arbitrary origin. It never decreases.
+	GetMonotonicTime() time.Duration
+}
+
+// Clock is a node's hybrid logical clock. Correctness never depends on its accuracy.
+// It belongs to the node's event loop.
+type Clock struct {
+	source    TimeSource
+	maxOffset time.Duration
+	highest   Timestamp
+	// referenceOrigin is the peers' median wall time at monotonic time zero, or zero if unknown.
+	referenceOrigin Timestamp
+}
+
+// NewClock returns a clock that tolerates offsets of up to maxOffset between nodes.
+func NewClock(source TimeSource, maxOffset time.Duration) *Clock {
+	return &Clock{source: source, maxOffset: maxOffset}
+}
+
+// GetMaxOffset returns the tolerated offset between nodes.
+func (clock *Clock) GetMaxOffset() time.Duration { return clock.maxOffset }
+
+// SetReference records the current median wall time of this node and its peers. While the local
+// wall time is more than the maximum offset away from it, the clock follows the reference.
+func (clock *Clock) SetReference(median Timestamp) {
+	clock.referenceOrigin = median.Add(-clock.source.GetMonotonicTime())
+}
+
+// GetPhysicalTime returns the local wall time, or the reference if the two disagree.
+func (clock *Clock) GetPhysicalTime() Timestamp {
+	wall := FromTime(clock.source.GetWallTime())
+	if clock.referenceOrigin == 0 {
+		return wall
+	}
+	reference := clock.referenceOrigin.Add(clock.source.GetMonotonicTime())
+	if wall > reference.Add(clock.maxOffset) || wall < reference.Add(-clock.maxOffset) {
+		return reference
+	}
+	return wall
+}
+
+// GetTimestamp returns the physical time, or a value above every observed timestamp if that is higher.
+func (clock *Clock) GetTimestamp() Timestamp {
+	return max(clock.GetPhysicalTime(), clock.highest+1)
+}
+
+// Observe makes later timestamps exceed timestamp. It ignores a value more than the maximum
+// offset ahead of the physical time, so that one wrong clock cannot advance the others.
+func (clock *Clock) Observe(timestamp Timestamp) {
+	if timestamp > clock.highest && timestamp <= clock.GetPhysicalTime().Add(clock.maxOffset) {
+		clock.highest = timestamp
+	}
+}
