@@ -1,0 +1,35 @@
+package directory
+
+import (
+	"cmp"
+	"time"
+)
+
+// Defaults of Tuning.
+const (
+	DefaultRepairDelay = 5 * time.Minute
+	DefaultSplitBytes  = 1536 << 20
+	// CurrentVersion is the highest cluster version that this binary supports.
+	CurrentVersion = 1
+)
+
+// Tuning holds the settings of placement. A zero field takes its default. Every node should have
+// the same values.
+type Tuning struct {
+	// RepairDelay is how long a node is unreachable before its replicas are rebuilt elsewhere.
+	RepairDelay time.Duration
+	// SplitBytes is the size above which a shard splits.
+	SplitBytes uint64
+	// DisableBalancing turns off splits by load, and moves and leadership transfers that only
+	// improve balance. Repair, decommissioning, splits by size and commands still work.
+	DisableBalancing bool
+	// MaxVersion replaces CurrentVersion, to test clusters of mixed versions.
+	MaxVersion uint32
+}
+
+func (tuning Tuning) applyDefaults() Tuning {
+	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
+	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
+	tuning.MaxVersion = cmp.Or(tuning.MaxVersion, CurrentVersion)
+	return tuning
+}
