@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// The exit codes, as documented in docs/cli.md.
+const (
+	exitSuccess            = 0
+	exitFailure            = 1
+	exitInvalidInput       = 2
+	exitUnavailable        = 3
+	exitOutcomeUnknown     = 4
+	exitPreconditionFailed = 5
+	exitPermissionDenied   = 6
+	exitCheckFailed        = 7
+)
+
+// exitError is an error that selects the exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func (err exitError) Unwrap() error { return err.error }
+
+func newExitError(code int, format string, arguments ...any) error {
+	return exitError{fmt.Errorf(format, arguments...), code}
+}
+
+// newInputError reports a bad flag, argument or input file.
+func newInputError(format string, arguments ...any) error {
+	return newExitError(exitInvalidInput, format, arguments...)
+}
+
+var exitCodeByErrorCode = map[pb.ErrorCode]int{
+	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:    exitInvalidInput,
+	pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  exitInvalidInput,
+	pb.ErrorCode_ERROR_CODE_NOT_LEADER:          exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_WRONG_SHARD:         exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:         exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_OVERLOADED:          exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_ABORTED:             exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_CONFLICT:            exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_DISK_FULL:           exitUnavailable,
+	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:     exitOutcomeUnknown,
+	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     exitOutcomeUnknown,
+	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: exitPreconditionFailed,
+	pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   exitPermissionDenied,
+}
+
+var exitCodeByStatusCode = map[codes.Code]int{
+	codes.InvalidArgument:   exitInvalidInput,
+	codes.Unavailable:       exitUnavailable,
+	codes.DeadlineExceeded:  exitUnavailable,
+	codes.ResourceExhausted: exitUnavailable,
+	codes.PermissionDenied:  exitPermissionDenied,
+	codes.Unauthenticated:   exitPermissionDenied,
+}
+
+func getExitCode(err error) int {
+	code := exitCodeByStatusCode[status.Code(err)]
+	if exit, found := errors.AsType[exitError](err); found {
+		code = exit.code
+	} else if failure, found := errors.AsType[*pb.Error](err); found {
+		code = exitCodeByErrorCode[failure.Code]
+	} else if errors.Is(err, context.DeadlineExceeded) {
+		code = exitUnavailable
+	}
+	return max(code, exitFailure)
+}

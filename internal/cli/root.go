@@ -1,0 +1,159 @@
+// Package cli implements the tidemark command. Results go to standard output; progress, prompts
+// and errors go to standard error.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// defaultAddress is where a node listens, and where a command connects, unless told otherwise.
+const defaultAddress = "127.0.0.1:7420"
+
+// The groups under which the help lists top-level commands.
+const (
+	groupRun  = "run"
+	groupData = "data"
+	groupOps  = "operations"
+)
+
+// app is the state of one invocation. Its flag fields are set before any command runs.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	endpoints    []string
+	outputFormat string
+	isHex        bool
+	timeout      time.Duration
+
+	// cleanups run in reverse order after the command.
+	cleanups []func()
+}
+
+type commandFactory func(*app) *cobra.Command
+
+var topLevelCommands, debugCommands []commandFactory
+
+// registerCommand adds a top-level command. Call it from the init function of the command's file.
+func registerCommand(group string, newCommand commandFactory) {
+	topLevelCommands = append(topLevelCommands, func(app *app) *cobra.Command {
+		command := newCommand(app)
+		command.GroupID = group
+		return command
+	})
+}
+
+// registerDebugCommand adds a subcommand of "tidemark debug".
+func registerDebugCommand(newCommand commandFactory) {
+	debugCommands = append(debugCommands, newCommand)
+}
+
+// Run executes a command line and returns the exit code. The first SIGINT or SIGTERM cancels the
+// command's context, and the second ends the process.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	app := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	defer func() {
+		for index := len(app.cleanups) - 1; index >= 0; index-- {
+			app.cleanups[index]()
+		}
+	}()
+	root := newRootCommand(app)
+	root.SetArgs(arguments)
+	hasStarted := false
+	prepareCommands(root, func() { hasStarted = true })
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintf(stderr, "Error: %v\n", err)
+	if !hasStarted {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitInvalidInput
+	}
+	return getExitCode(err)
+}
+
+func newRootCommand(app *app) *cobra.Command {
+	root := &cobra.Command{
+		Use:   "tidemark",
+		Short: "A replicated, ordered key-value store with deterministic range deletes",
+		Long: "Tidemark is a replicated, ordered key-value store whose range deletes give the same answer\n" +
+			"live, after crash recovery and after a leader change. Run 'tidemark demo' to see it work.",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetIn(app.stdin)
+	root.SetOut(app.stdout)
+	root.SetErr(app.stderr)
+	flags := root.PersistentFlags()
+	flags.StringSliceVar(&app.endpoints, "endpoints", []string{defaultAddress}, "host:port of one or more nodes")
+	flags.StringVarP(&app.outputFormat, "output", "o", "table", "output format: table or json")
+	flags.BoolVar(&app.isHex, "hex", false, "keys and values are hexadecimal, in input and output")
+	flags.DurationVar(&app.timeout, "timeout", 30*time.Second, "time limit of each request, retries included")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if err := applyEnvironment(flags); err != nil {
+			return err
+		}
+		return app.validateGlobalFlags()
+	}
+
+	root.AddGroup(&cobra.Group{ID: groupRun, Title: "Run a cluster:"},
+		&cobra.Group{ID: groupData, Title: "Read and write:"},
+		&cobra.Group{ID: groupOps, Title: "Operate:"})
+	debug := &cobra.Command{Use: "debug", Short: "Inspect the files of a stopped node", GroupID: groupOps}
+	for _, newCommand := range debugCommands {
+		debug.AddCommand(newCommand(app))
+	}
+	root.AddCommand(debug)
+	for _, newCommand := range topLevelCommands {
+		root.AddCommand(newCommand(app))
+	}
+	return root
+}
+
+// prepareCommands makes each command call onStart once its command line is accepted, and makes
+// each command group refuse an unknown subcommand.
+func prepareCommands(parent *cobra.Command, onStart func()) {
+	for _, command := range parent.Commands() {
+		prepareCommands(command, onStart)
+		run := command.RunE
+		if run == nil {
+			command.Args = cobra.NoArgs
+			run = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			onStart()
+			return run(command, arguments)
+		}
+	}
+}
+
+func (app *app) validateGlobalFlags() error {
+	if app.outputFormat != "table" && app.outputFormat != "json" {
+		return newInputError("--output is %q, expected table or json", app.outputFormat)
+	}
+	if app.timeout <= 0 {
+		return newInputError("--timeout is %s, expected a positive duration", app.timeout)
+	}
+	if len(app.endpoints) == 0 {
+		return newInputError("--endpoints is empty, expected host:port")
+	}
+	return normalizeAddresses("--endpoints", app.endpoints)
+}
+
+// newRequestContext bounds one request by --timeout.
+func (app *app) newRequestContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, app.timeout)
+}

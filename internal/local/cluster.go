@@ -1,0 +1,333 @@
+// Package local runs a cluster as processes on this machine, on loopback addresses.
+package local
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/google/renameio/v2"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	// MaxNodeCount is the size of the largest cluster.
+	MaxNodeCount = 1000
+	// DefaultNodeCount is the size of a new cluster whose options name none.
+	DefaultNodeCount = 5
+
+	founderCount  = 5
+	stateFileName = "cluster.json"
+	splitFileName = "split-keys.txt"
+	formatVersion = 1
+)
+
+// Options describes a cluster. For an existing cluster, zero values keep the stored ones.
+type Options struct {
+	// Directory holds the cluster's description, and each node's data directory and log file.
+	Directory string
+	// NodeCount may exceed the size of an existing cluster, which adds nodes.
+	NodeCount int
+	// BasePort is the first of consecutive ports. If zero, each node gets a free port.
+	BasePort int
+	// ZoneCount spreads the nodes over zone-1, zone-2 and so on, in turn.
+	ZoneCount int
+	// SplitKeys are the shard boundaries of a new cluster.
+	SplitKeys [][]byte
+	// MemoryBytes is divided among the nodes. If zero, it is half of the machine's memory.
+	MemoryBytes int64
+	// Settings are further flags of "tidemark start", each in the form --name=value. They
+	// replace the stored settings of the same name.
+	Settings []string
+
+	// Command is the program and the arguments before "start". The default is this executable.
+	Command []string
+	// ConfigureProcess, if set, may change a node's command line and environment before each start.
+	ConfigureProcess func(node *Node, process *Process)
+	// IsDetached lets the nodes outlive this process. Otherwise, on Linux, they end with it.
+	IsDetached bool
+}
+
+// Process is the command line and environment of a node that is about to start.
+type Process struct {
+	Arguments, Environment []string
+}
+
+// Cluster is a set of nodes, running or not. Calls for different nodes may be concurrent;
+// Open and AddNodes may not run beside any other call.
+type Cluster struct {
+	// Nodes are in order of creation. The first five are the founders, with IDs 1 to 5.
+	Nodes   []*Node
+	options Options
+	state   state
+	// mutex serializes the recording of node IDs.
+	mutex sync.Mutex
+}
+
+// state is the content of cluster.json.
+type state struct {
+	FormatVersion int      `json:"format_version"`
+	BasePort      int      `json:"base_port"`
+	ZoneCount     int      `json:"zone_count"`
+	MemoryBytes   int64    `json:"memory_bytes"`
+	JoinAddresses []string `json:"join_addresses"`
+	Settings      []string `json:"settings"`
+	Nodes         []*Node  `json:"nodes"`
+}
+
+// Node is one data directory and its address.
+type Node struct {
+	// ID is zero until the node has served once. It changes if the data directory is emptied.
+	ID      identity.NodeID `json:"id"`
+	Address string          `json:"address"`
+	Zone    string          `json:"zone"`
+
+	DataDirectory string `json:"-"`
+	// LogPath receives the standard output and error of every run.
+	LogPath string `json:"-"`
+
+	// child is the last process that this Cluster started for the node, or nil.
+	child *child
+}
+
+// Load opens the existing cluster in options.Directory and changes nothing. The error matches
+// fs.ErrNotExist if there is none.
+func Load(options Options) (*Cluster, error) {
+	cluster, err := newCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	return cluster, cluster.readState()
+}
+
+// Open creates or extends the cluster's description. It starts no process.
+func Open(options Options) (*Cluster, error) {
+	cluster, err := newCluster(options)
+	if err != nil {
+		return nil, err
+	}
+	if err = cluster.readState(); errors.Is(err, fs.ErrNotExist) {
+		err = cluster.initializeState()
+	}
+	if err != nil {
+		return nil, err
+	}
+	if options.NodeCount == 0 {
+		options.NodeCount = len(cluster.Nodes)
+		if options.NodeCount == 0 {
+			options.NodeCount = DefaultNodeCount
+		}
+	}
+	if options.NodeCount < len(cluster.Nodes) {
+		return nil, fmt.Errorf("the cluster in %s has %d nodes, more than the %d requested", options.Directory, len(cluster.Nodes), options.NodeCount)
+	}
+	if options.BasePort != 0 && options.BasePort != cluster.state.BasePort {
+		return nil, fmt.Errorf("the cluster in %s starts at %s, not at base port %d", options.Directory, cluster.Nodes[0].Address, options.BasePort)
+	}
+	if options.MemoryBytes != 0 {
+		cluster.state.MemoryBytes = options.MemoryBytes
+	}
+	cluster.state.Settings = mergeSettings(cluster.state.Settings, options.Settings)
+	_, err = cluster.AddNodes(options.NodeCount - len(cluster.Nodes))
+	return cluster, err
+}
+
+func newCluster(options Options) (*Cluster, error) {
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	options.Directory = directory
+	if len(options.Command) == 0 {
+		executable, err := os.Executable()
+		if err != nil {
+			return nil, err
+		}
+		options.Command = []string{executable}
+	}
+	return &Cluster{options: options}, nil
+}
+
+func (cluster *Cluster) getPath(name string) string {
+	return filepath.Join(cluster.options.Directory, name)
+}
+
+func (cluster *Cluster) readState() error {
+	path := cluster.getPath(stateFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, &cluster.state); err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	if cluster.state.FormatVersion != formatVersion {
+		return fmt.Errorf("%s has format version %d, expected %d", path, cluster.state.FormatVersion, formatVersion)
+	}
+	for _, node := range cluster.state.Nodes {
+		cluster.appendNode(node)
+	}
+	return nil
+}
+
+func (cluster *Cluster) initializeState() error {
+	options := cluster.options
+	cluster.state = state{FormatVersion: formatVersion, BasePort: options.BasePort, ZoneCount: options.ZoneCount}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return err
+	}
+	var lines strings.Builder
+	for _, key := range options.SplitKeys {
+		lines.WriteString(hex.EncodeToString(key) + "\n")
+	}
+	return os.WriteFile(cluster.getPath(splitFileName), []byte(lines.String()), 0o600)
+}
+
+func (cluster *Cluster) writeState() error {
+	cluster.state.Nodes = cluster.Nodes
+	content, err := json.MarshalIndent(cluster.state, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(cluster.getPath(stateFileName), content, 0o600)
+}
+
+func (cluster *Cluster) appendNode(node *Node) {
+	node.DataDirectory = cluster.getPath("node-" + strconv.Itoa(len(cluster.Nodes)+1))
+	node.LogPath = node.DataDirectory + ".log"
+	cluster.Nodes = append(cluster.Nodes, node)
+}
+
+// AddNodes adds count nodes to the description, without starting them.
+func (cluster *Cluster) AddNodes(count int) ([]*Node, error) {
+	first := len(cluster.Nodes)
+	if count < 0 || first+count > MaxNodeCount {
+		return nil, fmt.Errorf("node count is %d, expected 1 to %d", first+count, MaxNodeCount)
+	}
+	ports, err := cluster.choosePorts(count)
+	if err != nil {
+		return nil, err
+	}
+	for _, port := range ports {
+		node := &Node{Address: formatAddress(port)}
+		if cluster.state.ZoneCount > 0 {
+			node.Zone = "zone-" + strconv.Itoa(len(cluster.Nodes)%cluster.state.ZoneCount+1)
+		}
+		cluster.appendNode(node)
+	}
+	if first == 0 {
+		cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(founderCount, count)]
+	}
+	return cluster.Nodes[first:], cluster.writeState()
+}
+
+func formatAddress(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// choosePorts returns free ports in increasing order. Random ports lie below the ephemeral
+// range, so that no outgoing connection takes the port of a node that is down.
+func (cluster *Cluster) choosePorts(count int) ([]int, error) {
+	const firstRandomPort, randomPortCount = 24000, 8700
+	var ports []int
+	if cluster.state.BasePort != 0 {
+		for index := range count {
+			port := cluster.state.BasePort + len(cluster.Nodes) + index
+			if err := checkPortIsFree(port); err != nil {
+				return nil, fmt.Errorf("base port %d: %w", cluster.state.BasePort, err)
+			}
+			ports = append(ports, port)
+		}
+		return ports, nil
+	}
+	used := cluster.GetEndpoints()
+	for _, offset := range rand.Perm(randomPortCount) {
+		port := firstRandomPort + offset
+		if len(ports) < count && !slices.Contains(used, formatAddress(port)) && checkPortIsFree(port) == nil {
+			ports = append(ports, port)
+		}
+	}
+	if len(ports) < count {
+		return nil, fmt.Errorf("found %d free ports, expected %d", len(ports), count)
+	}
+	slices.Sort(ports)
+	return ports, nil
+}
+
+func checkPortIsFree(port int) error {
+	listener, err := net.Listen("tcp", formatAddress(port))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// GetEndpoints returns the address of every node.
+func (cluster *Cluster) GetEndpoints() []string {
+	endpoints := make([]string, len(cluster.Nodes))
+	for index, node := range cluster.Nodes {
+		endpoints[index] = node.Address
+	}
+	return endpoints
+}
+
+// FindNode returns the node with the given ID, or nil.
+func (cluster *Cluster) FindNode(id identity.NodeID) *Node {
+	for _, node := range cluster.Nodes {
+		if node.ID == id {
+			return node
+		}
+	}
+	return nil
+}
+
+func mergeSettings(stored, given []string) []string {
+	for _, setting := range given {
+		name, _, _ := strings.Cut(setting, "=")
+		stored = slices.DeleteFunc(stored, func(old string) bool { return strings.HasPrefix(old, name+"=") })
+	}
+	return append(stored, given...)
+}
+
+// describeProcess gives the node its share of the machine's memory and cores.
+func (cluster *Cluster) describeProcess(node *Node) (*Process, error) {
+	const minMemoryBytes, minCoreCount = 64 << 20, 2
+	memoryBytes := cluster.state.MemoryBytes
+	if memoryBytes == 0 {
+		machineBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		if err != nil {
+			return nil, fmt.Errorf("read the machine's memory size: %w", err)
+		}
+		memoryBytes = int64(machineBytes / 2)
+	}
+	nodeCount := len(cluster.Nodes)
+	process := &Process{
+		Arguments: slices.Concat(cluster.options.Command, []string{
+			"start",
+			"--data-dir=" + node.DataDirectory,
+			"--listen=" + node.Address,
+			"--advertise=" + node.Address,
+			"--join=" + strings.Join(cluster.state.JoinAddresses, ","),
+			"--zone=" + node.Zone,
+			"--split-keys-file=" + cluster.getPath(splitFileName),
+			"--memory=" + strconv.FormatInt(max(memoryBytes/int64(nodeCount), minMemoryBytes), 10),
+		}, cluster.state.Settings),
+		// A later entry wins, so the caller's own GOMAXPROCS is passed on.
+		Environment: append([]string{"GOMAXPROCS=" + strconv.Itoa(max(runtime.GOMAXPROCS(0)/nodeCount, minCoreCount))}, os.Environ()...),
+	}
+	if cluster.options.ConfigureProcess != nil {
+		cluster.options.ConfigureProcess(node, process)
+	}
+	return process, nil
+}

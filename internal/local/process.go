@@ -1,0 +1,257 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/dirlock"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const pollInterval = 25 * time.Millisecond
+
+// child is a process that this one started.
+type child struct {
+	process *os.Process
+	// exited is closed after exitError is set.
+	exited    chan struct{}
+	exitError error
+}
+
+func (child *child) isRunning() bool {
+	if child == nil {
+		return false
+	}
+	select {
+	case <-child.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Start opens the cluster, starts the nodes that are down and waits until all serve. If it
+// fails, it kills the nodes that it started.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	cluster, err := Open(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.StartNodes(ctx, cluster.Nodes...); err != nil {
+		for _, node := range cluster.Nodes {
+			if node.child.isRunning() {
+				err = errors.Join(err, node.Kill())
+			}
+		}
+		return nil, err
+	}
+	return cluster, nil
+}
+
+// StartNodes starts those of nodes that are down, and waits until all of them are ready.
+func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
+	for _, node := range nodes {
+		if err := cluster.StartProcess(node); err != nil {
+			return err
+		}
+	}
+	return cluster.WaitUntilReady(ctx, nodes...)
+}
+
+// StartProcess starts the node unless it is running, and does not wait for it.
+func (cluster *Cluster) StartProcess(node *Node) error {
+	if processID, err := node.GetProcessID(); err != nil || processID != 0 {
+		return err
+	}
+	process, err := cluster.describeProcess(node)
+	if err != nil {
+		return err
+	}
+	logFile, err := os.OpenFile(node.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
+	command.Env, command.Stdout, command.Stderr = process.Environment, logFile, logFile
+	command.SysProcAttr = getProcessAttributes(cluster.options.IsDetached)
+	started, startError := &child{exited: make(chan struct{})}, make(chan error)
+	go func() {
+		// The parent-death signal follows the thread that started the process.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		startError <- err
+		if err == nil {
+			started.exitError = command.Wait()
+			close(started.exited)
+		}
+	}()
+	if err := <-startError; err != nil {
+		return fmt.Errorf("start the node at %s: %w", node.Address, err)
+	}
+	started.process, node.child = command.Process, started
+	return nil
+}
+
+// WaitUntilReady waits until each node has joined and verified its replicas, and records its ID.
+// It fails as soon as one of the processes exits.
+func (cluster *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(32)
+	ids := make([]identity.NodeID, len(nodes))
+	for index, node := range nodes {
+		group.Go(func() (err error) {
+			ids[index], err = node.waitUntilReady(ctx)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	for index, node := range nodes {
+		if node.ID != ids[index] {
+			node.ID = ids[index]
+		}
+	}
+	return cluster.writeState()
+}
+
+func (node *Node) waitUntilReady(ctx context.Context) (identity.NodeID, error) {
+	connection, err := node.Dial()
+	if err != nil {
+		return 0, err
+	}
+	defer connection.Close()
+	reason := "it has not answered"
+	for {
+		if err := node.GetExitError(); err != nil {
+			return 0, err
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, 5*time.Second)
+		status, err := pb.NewAdminClient(connection).GetNodeStatus(attemptContext, &pb.GetNodeStatusRequest{})
+		cancel()
+		if status.GetIsReady() {
+			return identity.NodeID(status.NodeId), nil
+		} else if err == nil {
+			reason = "its replicas wait for their peers"
+		} else if ctx.Err() == nil {
+			reason = err.Error()
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return 0, fmt.Errorf("the node at %s is not ready: %s (see %s): %w", node.Address, reason, node.LogPath, err)
+		}
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+// Dial returns a gRPC connection to the node, which reconnects promptly after a restart.
+func (node *Node) Dial() (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+node.Address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: pollInterval, Multiplier: 1.2, MaxDelay: 10 * pollInterval},
+			MinConnectTimeout: 5 * time.Second,
+		}))
+}
+
+// GetProcessID returns the ID of the node's process, or zero if it is down. It asks the kernel
+// who holds the data directory, so it never names a process that reused an old ID.
+func (node *Node) GetProcessID() (int, error) {
+	if node.child.isRunning() {
+		return node.child.process.Pid, nil
+	}
+	return dirlock.FindHolder(node.DataDirectory)
+}
+
+// GetExitError describes the end of the process that this Cluster last started for the node, with
+// the last lines of its log. It returns nil while that process runs, or if there was none.
+func (node *Node) GetExitError() error {
+	if node.child == nil || node.child.isRunning() {
+		return nil
+	}
+	const tailLineCount = 5
+	content, _ := os.ReadFile(node.LogPath)
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	return fmt.Errorf("the node at %s exited (%v); %s ends with:\n%s", node.Address, node.child.exitError,
+		node.LogPath, strings.Join(lines[max(0, len(lines)-tailLineCount):], "\n"))
+}
+
+// SendSignal signals the node's process, if it has one: SIGSTOP pauses it, and SIGCONT resumes it.
+func (node *Node) SendSignal(signal syscall.Signal) error {
+	processID, err := node.GetProcessID()
+	if err != nil || processID == 0 {
+		return err
+	}
+	if err := syscall.Kill(processID, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
+		return fmt.Errorf("signal process %d: %w", processID, err)
+	}
+	return nil
+}
+
+// Kill ends the node with SIGKILL and waits for it.
+func (node *Node) Kill() error { return node.endProcess(context.Background(), syscall.SIGKILL) }
+
+// Stop lets the node drain and exit, and kills it if ctx ends first.
+func (node *Node) Stop(ctx context.Context) error {
+	if node.endProcess(ctx, syscall.SIGTERM, syscall.SIGCONT) != nil {
+		return node.Kill()
+	}
+	return nil
+}
+
+func (node *Node) endProcess(ctx context.Context, signals ...syscall.Signal) error {
+	for _, signal := range signals {
+		if err := node.SendSignal(signal); err != nil {
+			return err
+		}
+	}
+	for {
+		if processID, err := node.GetProcessID(); err != nil || processID == 0 {
+			return err
+		}
+		if err := sleep(ctx, pollInterval/5); err != nil {
+			return err
+		}
+	}
+}
+
+// Kill ends every node with SIGKILL, at nearly the same time, and waits for them.
+func (cluster *Cluster) Kill() error { return cluster.forEachNode((*Node).Kill) }
+
+// Stop stops every node.
+func (cluster *Cluster) Stop(ctx context.Context) error {
+	return cluster.forEachNode(func(node *Node) error { return node.Stop(ctx) })
+}
+
+func (cluster *Cluster) forEachNode(action func(*Node) error) error {
+	var group errgroup.Group
+	for _, node := range cluster.Nodes {
+		group.Go(func() error { return action(node) })
+	}
+	return group.Wait()
+}
