@@ -1,0 +1,123 @@
+// Package shardpb holds the replicated commands and the checkpoint metadata of a shard.
+package shardpb
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"strconv"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// ConvertRequestID returns the comparable form of id.
+func ConvertRequestID(id *pb.RequestId) tombstone.RequestID {
+	return tombstone.RequestID{ClientID: id.GetClientId(), Sequence: id.GetSequence(), Timestamp: hlc.Timestamp(id.GetTimestamp())}
+}
+
+// ClipWrite returns the ID and cutoff of request with its mutations and range deletes in span, or
+// nil if it has none there. The result shares memory with request.
+func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
+	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
+	for _, mutation := range request.GetMutations() {
+		if span.ContainsKey(mutation.Key) {
+			part.Mutations = append(part.Mutations, mutation)
+		}
+	}
+	for _, deleted := range request.GetRangeDeletes() {
+		if clipped := deleted.GetKeySpan().Intersect(span); !clipped.IsEmpty() {
+			part.RangeDeletes = append(part.RangeDeletes, pb.NewSpan(clipped))
+		}
+	}
+	if len(part.Mutations)+len(part.RangeDeletes) == 0 {
+		return nil
+	}
+	return part
+}
+
+// NewPrepare returns the Prepare of request for the shard that is believed to hold exactly span.
+func NewPrepare(request *pb.WriteRequest, span keyspan.Span) *Prepare {
+	return &Prepare{Part: ClipWrite(request, span), HomeKey: request.GetHomeKey(), Start: span.Start, End: span.End}
+}
+
+// GetRequestID returns the write's ID.
+func (pending *PendingWrite) GetRequestID() tombstone.RequestID {
+	return ConvertRequestID(pending.GetRequest().GetId())
+}
+
+// IsDecided reports whether the write has committed or aborted.
+func (pending *PendingWrite) IsDecided() bool {
+	return pending.GetCommitTimestamp() != 0 || pending.GetError() != nil
+}
+
+// GetWriteResponse returns the response of a committed write, or nil.
+func (pending *PendingWrite) GetWriteResponse() *pb.WriteResponse {
+	if pending.GetCommitTimestamp() == 0 {
+		return nil
+	}
+	return NewWriteResponse(pending.GetRequestID(), hlc.Timestamp(pending.CommitTimestamp), GetPurgeCutoff(pending.Request))
+}
+
+// GetRequestID returns the write's ID.
+func (prepared *PreparedWrite) GetRequestID() tombstone.RequestID {
+	return ConvertRequestID(prepared.GetPart().GetId())
+}
+
+// Overlaps reports whether the part writes any key of span.
+func (prepared *PreparedWrite) Overlaps(span keyspan.Span) bool {
+	for _, mutation := range prepared.GetPart().GetMutations() {
+		if span.ContainsKey(mutation.Key) {
+			return true
+		}
+	}
+	for _, deleted := range prepared.GetPart().GetRangeDeletes() {
+		if span.Overlaps(deleted.GetKeySpan()) {
+			return true
+		}
+	}
+	return false
+}
+
+// GetPurgeCutoff returns the cutoff of request, or zero if it has no range deletes.
+func GetPurgeCutoff(request *pb.WriteRequest) hlc.Timestamp {
+	if len(request.GetRangeDeletes()) == 0 {
+		return 0
+	}
+	return hlc.Timestamp(request.Cutoff)
+}
+
+// NewWriteResponse returns the response of a committed write. cutoff is zero unless it has range deletes.
+func NewWriteResponse(id tombstone.RequestID, commit, cutoff hlc.Timestamp) *pb.WriteResponse {
+	response := &pb.WriteResponse{CommitTimestamp: uint64(commit), Cutoff: uint64(cutoff)}
+	if cutoff != 0 {
+		response.PurgeId = MakePurgeID(id, commit)
+	}
+	return response
+}
+
+// GetPurgeID returns the ID under which the receipt is published.
+func (receipt *Receipt) GetPurgeID() string {
+	return MakePurgeID(ConvertRequestID(receipt.GetId()), hlc.Timestamp(receipt.GetCommitTimestamp()))
+}
+
+// MakePurgeID returns the commit timestamp and a hash of id in hexadecimal, as in
+// "18f3a9c2d4e5b607-1a2b3c4d". Purge IDs sort in commit order.
+func MakePurgeID(id tombstone.RequestID, commit hlc.Timestamp) string {
+	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, 24), id.ClientID)
+	encoded = binary.LittleEndian.AppendUint64(encoded, id.Sequence)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(id.Timestamp))
+	return fmt.Sprintf("%016x-%08x", uint64(commit), crc32.ChecksumIEEE(encoded))
+}
+
+// ParsePurgeID returns the commit timestamp in purgeID, and whether purgeID is well formed.
+func ParsePurgeID(purgeID string) (hlc.Timestamp, bool) {
+	if len(purgeID) != 25 || purgeID[16] != '-' {
+		return 0, false
+	}
+	commit, commitError := strconv.ParseUint(purgeID[:16], 16, 64)
+	_, hashError := strconv.ParseUint(purgeID[17:], 16, 32)
+	return hlc.Timestamp(commit), commitError == nil && hashError == nil
+}
