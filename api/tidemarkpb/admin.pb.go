@@ -962,7 +962,7 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The random identifier of the node's data directory.
-	Token   uint64 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	Token   string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The node's --join addresses, sorted.
@@ -1005,11 +1005,11 @@ func (*ProbeResponse) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ProbeResponse) GetToken() uint64 {
+func (x *ProbeResponse) GetToken() string {
 	if x != nil {
 		return x.Token
 	}
-	return 0
+	return ""
 }
 
 func (x *ProbeResponse) GetAddress() string {
@@ -1048,10 +1048,12 @@ func (x *ProbeResponse) GetFounding() []byte {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Token   string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The highest cluster version that the node supports.
+	MaxVersion    uint32 `protobuf:"varint,4,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,11 +1088,11 @@ func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *JoinRequest) GetToken() uint64 {
+func (x *JoinRequest) GetToken() string {
 	if x != nil {
 		return x.Token
 	}
-	return 0
+	return ""
 }
 
 func (x *JoinRequest) GetAddress() string {
@@ -1107,12 +1109,17 @@ func (x *JoinRequest) GetZone() string {
 	return ""
 }
 
+func (x *JoinRequest) GetMaxVersion() uint32 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
 type JoinResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId    uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Nodes through which the new node finds the directory.
-	Nodes         []*NodeAddress `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The new node's identity, and where it finds the directory, in the directory's encoding.
+	Registration  []byte `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,23 +1154,9 @@ func (*JoinResponse) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
-func (x *JoinResponse) GetClusterId() uint64 {
+func (x *JoinResponse) GetRegistration() []byte {
 	if x != nil {
-		return x.ClusterId
-	}
-	return 0
-}
-
-func (x *JoinResponse) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *JoinResponse) GetNodes() []*NodeAddress {
-	if x != nil {
-		return x.Nodes
+		return x.Registration
 	}
 	return nil
 }
@@ -1258,22 +1251,21 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x0e\n" +
 	"\fProbeRequest\"\xb5\x01\n" +
 	"\rProbeResponse\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12%\n" +
 	"\x0ejoin_addresses\x18\x04 \x03(\tR\rjoinAddresses\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
-	"\bfounding\x18\x06 \x01(\fR\bfounding\"Q\n" +
+	"\bfounding\x18\x06 \x01(\fR\bfounding\"r\n" +
 	"\vJoinRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"v\n" +
-	"\fJoinResponse\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12.\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes2\xb8\x02\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vmax_version\x18\x04 \x01(\rR\n" +
+	"maxVersion\"2\n" +
+	"\fJoinResponse\x12\"\n" +
+	"\fregistration\x18\x01 \x01(\fR\fregistration2\xb8\x02\n" +
 	"\x05Admin\x12K\n" +
 	"\rGetNodeStatus\x12!.tidemark.v1.GetNodeStatusRequest\x1a\x17.tidemark.v1.NodeStatus\x12T\n" +
 	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +
@@ -1316,7 +1308,6 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*Route)(nil),                   // 16: tidemark.v1.Route
 	(*Span)(nil),                    // 17: tidemark.v1.Span
 	(*Error)(nil),                   // 18: tidemark.v1.Error
-	(*NodeAddress)(nil),             // 19: tidemark.v1.NodeAddress
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	15, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
@@ -1330,24 +1321,23 @@ var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	17, // 8: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
 	8,  // 9: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
 	18, // 10: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
-	19, // 11: tidemark.v1.JoinResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	0,  // 12: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	3,  // 13: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 14: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
-	9,  // 15: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
-	11, // 16: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	13, // 17: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 18: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 19: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 20: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	10, // 21: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	12, // 22: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	14, // 23: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 11: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	3,  // 12: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 13: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
+	9,  // 14: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
+	11, // 15: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	13, // 16: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 17: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 18: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 19: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	10, // 20: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
+	12, // 21: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	14, // 22: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_admin_proto_init() }

@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
@@ -33,6 +34,8 @@ type app struct {
 	outputFormat string
 	isHex        bool
 	timeout      time.Duration
+	// tlsConfig is nil for plaintext connections.
+	tlsConfig *tls.Config
 
 	// cleanups run in reverse order after the command.
 	cleanups []func()

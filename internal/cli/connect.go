@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"crypto/tls"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+)
+
+// maxAdminResponseBytes fits the status of the largest cluster.
+const maxAdminResponseBytes = 1 << 30
+
+// connect returns a gRPC connection to one of --endpoints that answers, for the administration
+// services. It is closed when the command ends.
+func (app *app) connect() (*grpc.ClientConn, error) {
+	var state resolver.State
+	for _, endpoint := range app.endpoints {
+		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
+	}
+	endpoints := manual.NewBuilderWithScheme("tidemark")
+	endpoints.InitialState(state)
+	connection, err := grpc.NewClient("tidemark:///cluster", grpc.WithResolvers(endpoints),
+		grpc.WithTransportCredentials(getCredentials(app.tlsConfig)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
+	if err == nil {
+		app.cleanups = append(app.cleanups, func() { _ = connection.Close() })
+	}
+	return connection, err
+}
+
+func getCredentials(config *tls.Config) credentials.TransportCredentials {
+	if config == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(config)
+}

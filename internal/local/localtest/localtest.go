@@ -1,0 +1,55 @@
+// Package localtest starts clusters of real processes in tests. The test binary itself serves as
+// the tidemark command, so the race detector and the test cache cover the nodes.
+package localtest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/local"
+)
+
+// RunMain is the body of TestMain; runCommand is cli.Run. The binary runs the command if its
+// first argument is not a flag, and otherwise the tests.
+func RunMain(m *testing.M, runCommand func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(runCommand(os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+// StartCluster starts a cluster that ends with the test. The directory and the memory size have
+// defaults. The test fails if a node logs a panic or a data race.
+func StartCluster(t testing.TB, options local.Options) *local.Cluster {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	if options.MemoryBytes == 0 {
+		options.MemoryBytes = int64(max(options.NodeCount, local.DefaultNodeCount)) * 256 << 20
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	cluster, err := local.Start(ctx, options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, cluster.Kill())
+		for _, node := range cluster.Nodes {
+			const tailBytes = 4096
+			content, _ := os.ReadFile(node.LogPath)
+			if bytes.Contains(content, []byte("DATA RACE")) || bytes.Contains(content, []byte("\ngoroutine ")) {
+				t.Errorf("node %d crashed or has a data race:\n%s", node.ID, content)
+			} else if t.Failed() {
+				t.Logf("end of the log of node %d:\n%s", node.ID, content[max(0, len(content)-tailBytes):])
+			}
+		}
+	})
+	return cluster
+}
