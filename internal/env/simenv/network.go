@@ -1,0 +1,242 @@
+package simenv
+
+import (
+	"bytes"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// Conditions describes one direction of a network link. Probabilities apply to each message.
+type Conditions struct {
+	Latency                               Latency
+	LossProbability, DuplicateProbability float64
+	// A reordered message, like a duplicate, is delayed by up to ReorderDelay, and later
+	// messages overtake it. All others arrive in order.
+	ReorderProbability float64
+	ReorderDelay       time.Duration
+}
+
+// DefaultConditions is a healthy data center network.
+var DefaultConditions = Conditions{Latency: Latency{Min: 100 * time.Microsecond, Max: 600 * time.Microsecond}}
+
+// Filter sees each message as it leaves, and drops it by returning false.
+type Filter func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool
+
+type linkKey struct{ from, to identity.NodeID }
+
+type link struct {
+	isBlocked       bool
+	conditions      *Conditions // Nil selects the world's conditions.
+	lastArrivalTime time.Duration
+}
+
+// SetConditions sets the conditions of every link that has none of its own.
+func (world *World) SetConditions(conditions Conditions) { world.conditions = conditions }
+
+// SetLinkConditions overrides the conditions in one direction, until Heal.
+func (world *World) SetLinkConditions(from, to identity.NodeID, conditions Conditions) {
+	world.getLink(from, to).conditions = &conditions
+}
+
+// SetBlocked silently drops, or stops dropping, the messages in one direction.
+func (world *World) SetBlocked(from, to identity.NodeID, isBlocked bool) {
+	world.getLink(from, to).isBlocked = isBlocked
+}
+
+// Partition blocks both directions between every node in left and every other node in right.
+func (world *World) Partition(left, right []identity.NodeID) {
+	for _, from := range left {
+		for _, to := range right {
+			world.SetBlocked(from, to, true)
+			world.SetBlocked(to, from, true)
+		}
+	}
+}
+
+// Heal removes every block and every link's own conditions.
+func (world *World) Heal() {
+	for _, state := range world.links {
+		state.isBlocked, state.conditions = false, nil
+	}
+}
+
+// SetFilter installs filter, or removes the current one if it is nil.
+func (world *World) SetFilter(filter Filter) { world.filter = filter }
+
+// ResetConnection reports a disconnect to both nodes, although both keep running.
+func (world *World) ResetConnection(left, right identity.NodeID) {
+	world.transports[left].postDisconnect(right)
+	world.transports[right].postDisconnect(left)
+}
+
+func (world *World) getLink(from, to identity.NodeID) *link {
+	key := linkKey{from, to}
+	if world.links[key] == nil {
+		world.links[key] = &link{}
+	}
+	return world.links[key]
+}
+
+// transmit runs arrive once for each copy of a packet that the link delivers.
+func (world *World) transmit(from, to identity.NodeID, arrive func()) {
+	state, conditions := world.getLink(from, to), world.conditions
+	if state.conditions != nil {
+		conditions = *state.conditions
+	}
+	if state.isBlocked || drawOutcome(world.random, conditions.LossProbability) {
+		return
+	}
+	arrivalTime := max(state.lastArrivalTime, world.now+conditions.Latency.drawDelay(world.random))
+	extraDelay := Latency{Max: conditions.ReorderDelay}
+	if drawOutcome(world.random, conditions.DuplicateProbability) {
+		world.events.Push(arrivalTime+extraDelay.drawDelay(world.random), arrive)
+	}
+	if drawOutcome(world.random, conditions.ReorderProbability) {
+		arrivalTime += extraDelay.drawDelay(world.random)
+	} else {
+		state.lastArrivalTime = arrivalTime
+	}
+	world.events.Push(arrivalTime, arrive)
+}
+
+// Transport is a simulated transport.Transport.
+type Transport struct {
+	process     *Process
+	node        identity.NodeID
+	address     string
+	clock       *hlc.Clock
+	handlers    [transport.ChannelCount]transport.Handler
+	subscribers []func(identity.NodeID)
+	addresses   map[identity.NodeID]string
+	boots       map[identity.NodeID]*Process // The latest boot seen of each peer.
+	peers       map[identity.NodeID]struct{} // The nodes that it has a connection with.
+	outbox      []message
+}
+
+type message struct {
+	to      identity.NodeID
+	channel transport.Channel
+	payload []byte
+}
+
+// NewTransport connects the process to the network as node, in place of that node's earlier
+// process. Peers must learn address from SetAddress or from a message, unless it is empty.
+// clock may be nil.
+func (process *Process) NewTransport(node identity.NodeID, address string, clock *hlc.Clock) *Transport {
+	process.transport = &Transport{
+		process: process, node: node, address: address, clock: clock,
+		addresses: map[identity.NodeID]string{node: address},
+		boots:     map[identity.NodeID]*Process{node: process},
+		peers:     map[identity.NodeID]struct{}{},
+	}
+	process.world.transports[node] = process.transport
+	return process.transport
+}
+
+// Register implements transport.Transport.
+func (network *Transport) Register(channel transport.Channel, handler transport.Handler) {
+	network.handlers[channel] = handler
+}
+
+// SetAddress implements transport.Transport.
+func (network *Transport) SetAddress(node identity.NodeID, address string) {
+	network.addresses[node] = address
+}
+
+// GetBootID implements transport.Transport.
+func (network *Transport) GetBootID(node identity.NodeID) identity.BootID {
+	if process := network.boots[node]; process != nil {
+		return process.bootID
+	}
+	return 0
+}
+
+// SubscribeDisconnect implements transport.Transport.
+func (network *Transport) SubscribeDisconnect(callback func(identity.NodeID)) {
+	network.subscribers = append(network.subscribers, callback)
+}
+
+// Send implements transport.Transport.
+func (network *Transport) Send(to identity.NodeID, channel transport.Channel, parts ...[]byte) bool {
+	payload := bytes.Join(parts, nil)
+	target := network.process.world.transports[to]
+	if len(payload) > transport.MaxMessageBytes || target != nil && target.address != "" && target.address != network.addresses[to] {
+		return false
+	}
+	if len(network.outbox) == 0 {
+		network.process.Defer(env.PhaseSend, network.flushOutbox)
+	}
+	network.outbox = append(network.outbox, message{to: to, channel: channel, payload: payload})
+	return true
+}
+
+func (network *Transport) flushOutbox() {
+	world, outbox := network.process.world, network.outbox
+	network.outbox = nil
+	var timestamp hlc.Timestamp
+	if network.clock != nil {
+		timestamp = network.clock.GetTimestamp()
+	}
+	for _, outgoing := range outbox {
+		world.Trace(uint64(crc32.ChecksumIEEE(outgoing.payload))<<32 | uint64(outgoing.to))
+		if outgoing.to == network.node {
+			network.process.Post(func() { network.deliverMessage(network, outgoing, timestamp) })
+		} else if world.filter == nil || world.filter(network.node, outgoing.to, outgoing.channel, outgoing.payload) {
+			network.peers[outgoing.to] = struct{}{}
+			world.transmit(network.node, outgoing.to, func() { network.handleArrival(outgoing, timestamp) })
+		}
+	}
+}
+
+// handleArrival runs when a message from network reaches its destination's machine.
+func (network *Transport) handleArrival(outgoing message, timestamp hlc.Timestamp) {
+	world := network.process.world
+	switch target := world.transports[outgoing.to]; {
+	case target != nil && target.process.isPoweredOff:
+	case target == nil || target.process.isDead:
+		world.transmit(outgoing.to, network.node, func() { network.postDisconnect(outgoing.to) })
+	default:
+		target.peers[network.node] = struct{}{}
+		target.process.Post(func() { target.deliverMessage(network, outgoing, timestamp) })
+	}
+}
+
+func (network *Transport) deliverMessage(sender *Transport, incoming message, timestamp hlc.Timestamp) {
+	if latest := network.boots[sender.node]; latest != nil && latest.index > sender.process.index {
+		return
+	}
+	network.boots[sender.node], network.addresses[sender.node] = sender.process, sender.address
+	if network.clock != nil {
+		network.clock.Observe(timestamp)
+	}
+	if handler := network.handlers[incoming.channel]; handler != nil {
+		handler(sender.node, incoming.payload)
+	}
+}
+
+func (network *Transport) closeConnections() {
+	world := network.process.world
+	for _, peer := range slices.Sorted(maps.Keys(network.peers)) {
+		target := world.transports[peer]
+		world.transmit(network.node, peer, func() { target.postDisconnect(network.node) })
+	}
+}
+
+// postDisconnect does nothing on a nil receiver.
+func (network *Transport) postDisconnect(peer identity.NodeID) {
+	if network == nil {
+		return
+	}
+	network.process.Post(func() {
+		for _, callback := range network.subscribers {
+			callback(peer)
+		}
+	})
+}

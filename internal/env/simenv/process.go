@@ -1,0 +1,203 @@
+package simenv
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+var (
+	defaultCycleLatency  = Latency{Min: time.Microsecond, Max: 200 * time.Microsecond}
+	defaultTaskLatencies = [env.TaskClassCount]Latency{
+		env.TaskLog:        {Min: 100 * time.Microsecond, Max: 2 * time.Millisecond, TailProbability: 0.01, TailMax: 20 * time.Millisecond},
+		env.TaskApply:      {Min: 5 * time.Microsecond, Max: 500 * time.Microsecond, TailProbability: 0.01, TailMax: 10 * time.Millisecond},
+		env.TaskRead:       {Min: 5 * time.Microsecond, Max: 500 * time.Microsecond, TailProbability: 0.01, TailMax: 10 * time.Millisecond},
+		env.TaskFlush:      {Min: time.Millisecond, Max: 20 * time.Millisecond, TailProbability: 0.02, TailMax: 200 * time.Millisecond},
+		env.TaskBackground: {Min: time.Millisecond, Max: 50 * time.Millisecond, TailProbability: 0.02, TailMax: 500 * time.Millisecond},
+	}
+)
+
+// Process is one boot of a node or client. It implements env.Loop and env.Executor. A restart is
+// a new Process.
+type Process struct {
+	world       *World
+	index       int // Position in start order.
+	bootID      identity.BootID
+	startTime   time.Duration
+	clockOffset time.Duration
+	transport   *Transport
+
+	isDead, isPoweredOff, isPaused bool
+
+	posted       []func()
+	deferred     env.DeferQueue
+	timers       env.TimerQueue
+	cycleLatency Latency
+	// cycleEvent is the next cycle, at world time cycleTime, or nil.
+	cycleEvent env.Timer
+	cycleTime  time.Duration
+	isInCycle  bool
+
+	taskLatencies [env.TaskClassCount]Latency
+	isStalled     [env.TaskClassCount]bool
+	heldTasks     [env.TaskClassCount][]func()
+}
+
+// StartProcess returns a running process with a correct clock.
+func (world *World) StartProcess() *Process {
+	world.processCount++
+	return &Process{
+		world: world, index: world.processCount, bootID: identity.BootID(world.random.Uint64() | 1), startTime: world.now,
+		cycleLatency: defaultCycleLatency, taskLatencies: defaultTaskLatencies,
+	}
+}
+
+// GetBootID returns the process's random, non-zero boot ID.
+func (process *Process) GetBootID() identity.BootID { return process.bootID }
+
+// GetWallTime implements env.Clock.
+func (process *Process) GetWallTime() time.Time {
+	return process.world.GetWallTime().Add(process.clockOffset)
+}
+
+// GetMonotonicTime implements env.Clock. It starts at zero, and advances during a pause.
+func (process *Process) GetMonotonicTime() time.Duration {
+	return process.world.now - process.startTime
+}
+
+// SetClockOffset makes the wall clock jump to the true time plus offset.
+func (process *Process) SetClockOffset(offset time.Duration) { process.clockOffset = offset }
+
+// SetCycleLatency sets the delay before a cycle, during which its callbacks accumulate.
+func (process *Process) SetCycleLatency(latency Latency) { process.cycleLatency = latency }
+
+// SetTaskLatency sets the delay between the submission and the execution of a task of class.
+func (process *Process) SetTaskLatency(class env.TaskClass, latency Latency) {
+	process.taskLatencies[class] = latency
+}
+
+// Post implements env.Loop.
+func (process *Process) Post(callback func()) {
+	if !process.isDead {
+		process.posted = append(process.posted, callback)
+		process.requestCycle(process.world.now)
+	}
+}
+
+// Defer implements env.Loop. Outside a cycle, it requests one.
+func (process *Process) Defer(phase env.Phase, callback func()) {
+	process.deferred.Push(phase, callback)
+	process.requestCycle(process.world.now)
+}
+
+// Schedule implements env.Loop.
+func (process *Process) Schedule(delay time.Duration, callback func()) env.Timer {
+	deadline := process.world.now + max(delay, 0)
+	process.requestCycle(deadline)
+	return process.timers.Push(deadline, callback)
+}
+
+// Submit implements env.Executor. The task runs atomically, after its class's latency.
+func (process *Process) Submit(class env.TaskClass, task func()) {
+	process.world.Schedule(process.taskLatencies[class].drawDelay(process.world.random), func() {
+		switch {
+		case process.isDead:
+		case process.isPaused || process.isStalled[class]:
+			process.heldTasks[class] = append(process.heldTasks[class], task)
+		default:
+			task()
+		}
+	})
+}
+
+// SetStalled holds or releases the tasks of class. Stalling env.TaskLog models a stalled disk.
+func (process *Process) SetStalled(class env.TaskClass, isStalled bool) {
+	process.isStalled[class] = isStalled
+	process.releaseTasks(class)
+}
+
+// Pause stops the loop and the tasks, like SIGSTOP. Messages accumulate until Resume.
+func (process *Process) Pause() { process.isPaused = true }
+
+// Resume ends a pause.
+func (process *Process) Resume() {
+	process.isPaused = false
+	process.requestCycle(process.world.now)
+	for class := range env.TaskClassCount {
+		process.releaseTasks(class)
+	}
+}
+
+// Kill ends the process after the current callback, like SIGKILL: peers see its connections close.
+func (process *Process) Kill() {
+	if !process.isDead && process.transport != nil {
+		process.transport.closeConnections()
+	}
+	process.isDead, process.posted = true, nil
+}
+
+// PowerOff ends the process like Kill, but peers see only silence.
+func (process *Process) PowerOff() {
+	process.isDead, process.isPoweredOff, process.posted = true, true, nil
+}
+
+// IsAlive reports whether the process has not been killed or powered off.
+func (process *Process) IsAlive() bool { return !process.isDead }
+
+// IsPaused reports whether the process is paused.
+func (process *Process) IsPaused() bool { return process.isPaused }
+
+// releaseTasks resubmits the held tasks, which are held again if they still cannot run.
+func (process *Process) releaseTasks(class env.TaskClass) {
+	tasks := process.heldTasks[class]
+	process.heldTasks[class] = nil
+	for _, task := range tasks {
+		process.Submit(class, task)
+	}
+}
+
+// requestCycle ensures that a cycle starts at most one cycle latency after the world time earliest.
+func (process *Process) requestCycle(earliest time.Duration) {
+	if process.isInCycle || process.isDead || process.isPaused {
+		return
+	}
+	if process.cycleEvent != nil {
+		if process.cycleTime <= earliest+process.cycleLatency.Max {
+			return
+		}
+		process.cycleEvent.Cancel()
+	}
+	process.cycleTime = max(earliest, process.world.now) + process.cycleLatency.drawDelay(process.world.random)
+	process.cycleEvent = process.world.events.Push(process.cycleTime, process.runCycle)
+}
+
+func (process *Process) runCycle() {
+	process.cycleEvent = nil
+	if process.isPaused || process.isDead {
+		return
+	}
+	process.isInCycle = true
+	posted, timerLimit := process.posted, process.timers.GetSequence()
+	process.posted = nil
+	getNextCallback := func() func() {
+		if len(posted) > 0 {
+			callback := posted[0]
+			posted = posted[1:]
+			return callback
+		}
+		if callback := process.timers.PopExpired(process.world.now, timerLimit); callback != nil {
+			return callback
+		}
+		return process.deferred.Pop()
+	}
+	for callback := getNextCallback(); callback != nil && !process.isDead; callback = getNextCallback() {
+		callback()
+	}
+	process.isInCycle = false
+	if len(process.posted) > 0 {
+		process.requestCycle(process.world.now)
+	} else if deadline, hasTimer := process.timers.GetNextDeadline(); hasTimer {
+		process.requestCycle(deadline)
+	}
+}

@@ -1,0 +1,65 @@
+package liveness
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// Restriction is a set of reasons why a node must not lead.
+type Restriction uint8
+
+// The restrictions.
+const (
+	RestrictionDiskStalled Restriction = 1 << iota // A log sync has taken longer than the timeout.
+	RestrictionClockOffset                         // The clock is too far from the peers' median.
+	RestrictionDraining                            // An operator is stopping or removing the node.
+)
+
+const heartbeatBytes = 42
+
+// heartbeat is the only message of the protocol. Later versions may append fields.
+type heartbeat struct {
+	// isPeriodic is false for a reply.
+	isPeriodic   bool
+	restrictions Restriction
+	wallTime     hlc.Timestamp
+	// sendTime is the sender's monotonic time.
+	sendTime time.Duration
+	// echoTime is the sendTime of the last heartbeat from the recipient, and holdDelay the time
+	// since its arrival. holdDelay is negative if there was none.
+	echoTime, holdDelay time.Duration
+	// silence is holdDelay without the time for which the sender was paused.
+	silence time.Duration
+}
+
+func (message heartbeat) appendEncoded(buffer []byte) []byte {
+	var flags byte
+	if message.isPeriodic {
+		flags = 1
+	}
+	buffer = append(buffer, flags, byte(message.restrictions))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
+	for _, value := range [...]time.Duration{message.sendTime, message.echoTime, message.holdDelay, message.silence} {
+		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
+	}
+	return buffer
+}
+
+func decodeHeartbeat(payload []byte) (heartbeat, bool) {
+	if len(payload) < heartbeatBytes {
+		return heartbeat{}, false
+	}
+	readDuration := func(offset int) time.Duration { return time.Duration(binary.LittleEndian.Uint64(payload[offset:])) }
+	message := heartbeat{
+		isPeriodic:   payload[0]&1 != 0,
+		restrictions: Restriction(payload[1]),
+		wallTime:     hlc.Timestamp(binary.LittleEndian.Uint64(payload[2:])),
+		sendTime:     readDuration(10),
+		echoTime:     readDuration(18),
+		holdDelay:    readDuration(26),
+		silence:      readDuration(34),
+	}
+	return message, message.silence >= 0
+}

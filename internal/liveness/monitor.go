@@ -1,0 +1,350 @@
+// Package liveness detects failed peers, with one exchange of heartbeats per pair of nodes
+// however many shards they share. It also estimates the peers' median clock.
+//
+// Its results only affect availability: no answer to a client depends on them being right.
+package liveness
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+const (
+	// HeartbeatInterval is the time between heartbeats to a watched peer.
+	HeartbeatInterval = 100 * time.Millisecond
+	// Timeout is the silence after which a peer is down, and the longest acceptable log sync.
+	Timeout = 500 * time.Millisecond
+
+	// distantPast is an active time that is older than every timeout.
+	distantPast = -time.Hour
+)
+
+// Event is a change in the state of a watched peer.
+type Event uint8
+
+// The events.
+const (
+	EventUp          Event = iota // IsLive became true.
+	EventDown                     // IsLive became false.
+	EventRestarted                // The peer has a new boot ID, whether or not it was seen down.
+	EventEligibility              // The restrictions of a live peer, or of the own node, changed.
+)
+
+// Options configures a Monitor.
+type Options struct {
+	NodeID    identity.NodeID
+	Loop      env.Loop
+	Transport transport.Transport
+	Clock     *hlc.Clock
+	// GetSyncDelay returns the age of the log write in progress. It may be nil.
+	GetSyncDelay func() time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Stats describes the monitor's current state and its history.
+type Stats struct {
+	WatchedCount, LiveCount int
+	// DownEventCount is the number of times that a peer was declared down.
+	DownEventCount uint64
+	// PausedTime is the total time by which the loop ran the monitor's timer late.
+	PausedTime time.Duration
+	// ClockOffset is the local wall time minus the median.
+	ClockOffset  time.Duration
+	Restrictions Restriction
+}
+
+// peer is the state of one watched node. Its times are active times unless noted.
+type peer struct {
+	node         identity.NodeID
+	watchCount   int
+	isLive       bool
+	bootID       identity.BootID
+	restrictions Restriction
+	// heardAt is when a heartbeat last arrived, and confirmedAt when the peer last heard this node.
+	heardAt, confirmedAt time.Duration
+	// echoTime is the last heartbeat's sendTime, and arrivalTime its monotonic time of arrival.
+	// Both are valid if hasEcho.
+	echoTime, arrivalTime time.Duration
+	hasEcho               bool
+	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
+	wallOrigin hlc.Timestamp
+}
+
+// Monitor tracks the watched peers of one node. Only the node's loop may use it.
+type Monitor struct {
+	options      Options
+	peers        map[identity.NodeID]*peer
+	sortedPeers  []*peer // Replaced, never modified, so that subscribers may call Watch and Unwatch.
+	subscribers  []func(identity.NodeID, Event)
+	restrictions Restriction
+	nextTickTime time.Duration
+	stats        Stats
+	buffer       []byte
+	wallTimes    []hlc.Timestamp
+}
+
+// New starts a monitor and registers it on transport.ChannelLiveness.
+func New(options Options) *Monitor {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}}
+	options.Transport.Register(transport.ChannelLiveness, monitor.receiveHeartbeat)
+	options.Transport.SubscribeDisconnect(monitor.handleDisconnect)
+	monitor.scheduleTick()
+	return monitor
+}
+
+// Watch starts to track node, which is live until it times out. Calls are counted.
+func (monitor *Monitor) Watch(node identity.NodeID) {
+	if node == monitor.options.NodeID {
+		return
+	}
+	if monitor.peers[node] == nil {
+		now := monitor.getActiveTime()
+		monitor.peers[node] = &peer{
+			node: node, isLive: true, heardAt: now, confirmedAt: now, bootID: monitor.options.Transport.GetBootID(node),
+		}
+		monitor.sortPeers()
+	}
+	monitor.peers[node].watchCount++
+}
+
+// Unwatch reverses one call to Watch.
+func (monitor *Monitor) Unwatch(node identity.NodeID) {
+	if state := monitor.peers[node]; state != nil {
+		state.watchCount--
+		if state.watchCount == 0 {
+			delete(monitor.peers, node)
+			monitor.sortPeers()
+		}
+	}
+}
+
+// IsLive reports whether messages pass in both directions between this node and node.
+// The own node and unwatched nodes count as live.
+func (monitor *Monitor) IsLive(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state == nil || state.isLive
+}
+
+// CanLead reports whether node, which may be the own node, is live and has no restriction.
+func (monitor *Monitor) CanLead(node identity.NodeID) bool {
+	return monitor.IsLive(node) && monitor.GetRestrictions(node) == 0
+}
+
+// GetRestrictions returns the last known restrictions of a watched node or the own node.
+func (monitor *Monitor) GetRestrictions(node identity.NodeID) Restriction {
+	if node == monitor.options.NodeID {
+		return monitor.restrictions
+	}
+	if state := monitor.peers[node]; state != nil {
+		return state.restrictions
+	}
+	return 0
+}
+
+// SetDraining sets or clears RestrictionDraining on the own node.
+func (monitor *Monitor) SetDraining(isDraining bool) {
+	restrictions := monitor.restrictions &^ RestrictionDraining
+	if isDraining {
+		restrictions |= RestrictionDraining
+	}
+	if restrictions != monitor.restrictions {
+		monitor.setRestrictions(restrictions)
+		monitor.sendHeartbeats()
+	}
+}
+
+// Subscribe adds a callback for events. It runs on the loop, after the state has changed.
+func (monitor *Monitor) Subscribe(callback func(identity.NodeID, Event)) {
+	monitor.subscribers = append(monitor.subscribers, callback)
+}
+
+// GetStats returns the current statistics.
+func (monitor *Monitor) GetStats() Stats {
+	stats := monitor.stats
+	stats.WatchedCount, stats.Restrictions = len(monitor.peers), monitor.restrictions
+	for _, state := range monitor.sortedPeers {
+		if state.isLive {
+			stats.LiveCount++
+		}
+	}
+	return stats
+}
+
+func (monitor *Monitor) sortPeers() {
+	monitor.sortedPeers = slices.SortedFunc(maps.Values(monitor.peers), func(left, right *peer) int {
+		return cmp.Compare(left.node, right.node)
+	})
+}
+
+// getActiveTime returns a clock that stops while the next tick is overdue. Silence is measured on
+// it, so that a pause of this node does not count against its peers.
+func (monitor *Monitor) getActiveTime() time.Duration {
+	return min(monitor.options.Loop.GetMonotonicTime(), monitor.nextTickTime) - monitor.stats.PausedTime
+}
+
+func (monitor *Monitor) scheduleTick() {
+	monitor.nextTickTime = monitor.options.Loop.GetMonotonicTime() + HeartbeatInterval
+	monitor.options.Loop.Schedule(HeartbeatInterval, monitor.runTick)
+}
+
+func (monitor *Monitor) runTick() {
+	monitor.stats.PausedTime += max(0, monitor.options.Loop.GetMonotonicTime()-monitor.nextTickTime)
+	monitor.scheduleTick()
+	for _, state := range monitor.sortedPeers {
+		if state.watchCount > 0 && !monitor.isResponsive(state) {
+			monitor.setLive(state, false)
+		}
+	}
+	monitor.updateClockReference()
+	restrictions := monitor.restrictions & RestrictionDraining
+	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
+		restrictions |= RestrictionClockOffset
+	}
+	if monitor.options.GetSyncDelay != nil && monitor.options.GetSyncDelay() > Timeout {
+		restrictions |= RestrictionDiskStalled
+	}
+	monitor.setRestrictions(restrictions)
+	monitor.sendHeartbeats()
+}
+
+// isResponsive allows confirmedAt one more interval, for which the peer may hold a confirmation.
+func (monitor *Monitor) isResponsive(state *peer) bool {
+	now := monitor.getActiveTime()
+	return now-state.heardAt < Timeout && now-state.confirmedAt < Timeout+HeartbeatInterval
+}
+
+// updateClockReference takes the median of the own and the live peers' wall times.
+func (monitor *Monitor) updateClockReference() {
+	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
+	wallTimes := append(monitor.wallTimes[:0], wallTime)
+	for _, state := range monitor.sortedPeers {
+		if state.isLive && state.wallOrigin != 0 {
+			wallTimes = append(wallTimes, state.wallOrigin.Add(now))
+		}
+	}
+	monitor.wallTimes = wallTimes
+	// Fewer than three clocks cannot outvote a wrong one. An isolated node keeps its reference.
+	if len(wallTimes) >= 3 || len(monitor.peers) < 2 {
+		slices.Sort(wallTimes)
+		lowerMedian, upperMedian := wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]
+		median := min(max(wallTime, lowerMedian), upperMedian)
+		monitor.options.Clock.SetReference(median)
+		monitor.stats.ClockOffset = time.Duration(wallTime - median)
+	}
+}
+
+func (monitor *Monitor) setRestrictions(restrictions Restriction) {
+	if restrictions == monitor.restrictions {
+		return
+	}
+	monitor.restrictions = restrictions
+	monitor.options.Logger.Info("leadership eligibility changed",
+		"disk_stalled", restrictions&RestrictionDiskStalled != 0,
+		"clock_offset_exceeded", restrictions&RestrictionClockOffset != 0,
+		"draining", restrictions&RestrictionDraining != 0,
+		"clock_offset", monitor.stats.ClockOffset)
+	monitor.publishEvent(monitor.options.NodeID, EventEligibility)
+}
+
+func (monitor *Monitor) setLive(state *peer, isLive bool) {
+	if state.isLive == isLive {
+		return
+	}
+	state.isLive = isLive
+	if isLive {
+		monitor.options.Logger.Info("peer is up", "peer", state.node)
+		monitor.publishEvent(state.node, EventUp)
+		return
+	}
+	monitor.stats.DownEventCount++
+	monitor.options.Logger.Warn("peer is down", "peer", state.node)
+	monitor.publishEvent(state.node, EventDown)
+}
+
+func (monitor *Monitor) publishEvent(node identity.NodeID, event Event) {
+	for _, callback := range monitor.subscribers {
+		callback(node, event)
+	}
+}
+
+func (monitor *Monitor) handleDisconnect(node identity.NodeID) {
+	if state := monitor.peers[node]; state != nil {
+		state.heardAt, state.confirmedAt, state.hasEcho = distantPast, distantPast, false
+		monitor.setLive(state, false)
+	}
+}
+
+func (monitor *Monitor) sendHeartbeats() {
+	for _, state := range monitor.sortedPeers {
+		monitor.sendHeartbeat(state, true)
+	}
+}
+
+func (monitor *Monitor) sendHeartbeat(state *peer, isPeriodic bool) {
+	message := heartbeat{
+		isPeriodic:   isPeriodic,
+		restrictions: monitor.restrictions,
+		wallTime:     hlc.FromTime(monitor.options.Loop.GetWallTime()),
+		sendTime:     monitor.options.Loop.GetMonotonicTime(),
+		holdDelay:    -1,
+		silence:      -distantPast,
+	}
+	if state.hasEcho {
+		message.echoTime, message.holdDelay = state.echoTime, message.sendTime-state.arrivalTime
+		message.silence = monitor.getActiveTime() - state.heardAt
+	}
+	monitor.buffer = message.appendEncoded(monitor.buffer[:0])
+	monitor.options.Transport.Send(state.node, transport.ChannelLiveness, monitor.buffer)
+}
+
+func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
+	message, isValid := decodeHeartbeat(payload)
+	if !isValid {
+		return
+	}
+	now, arrivalTime := monitor.getActiveTime(), monitor.options.Loop.GetMonotonicTime()
+	state := monitor.peers[from]
+	if state == nil {
+		if message.isPeriodic {
+			monitor.sendHeartbeat(&peer{node: from, heardAt: now, hasEcho: true, echoTime: message.sendTime, arrivalTime: arrivalTime}, false)
+		}
+		return
+	}
+
+	bootID := monitor.options.Transport.GetBootID(from)
+	hasRestarted := state.bootID != 0 && state.bootID != bootID
+	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
+	haveRestrictionsChanged := state.restrictions != message.restrictions
+	state.bootID, state.restrictions = bootID, message.restrictions
+	state.heardAt, state.confirmedAt = now, max(state.confirmedAt, now-message.silence)
+	state.hasEcho, state.echoTime, state.arrivalTime = true, message.sendTime, arrivalTime
+	// The estimate's error is at most half of the round trip.
+	roundTrip := arrivalTime - message.echoTime - message.holdDelay
+	if message.holdDelay >= 0 && roundTrip >= 0 && roundTrip <= monitor.options.Clock.GetMaxOffset()/2 {
+		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
+	}
+	if wasSilent {
+		monitor.sendHeartbeat(state, false)
+	}
+
+	if hasRestarted {
+		monitor.publishEvent(from, EventRestarted)
+	}
+	if !state.isLive && message.silence < Timeout {
+		monitor.setLive(state, true)
+	} else if state.isLive && haveRestrictionsChanged {
+		monitor.publishEvent(from, EventEligibility)
+	}
+}

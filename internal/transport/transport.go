@@ -1,0 +1,45 @@
+// Package transport carries messages between the nodes of a cluster.
+//
+// Delivery is best effort: a message may be lost, delayed, reordered or duplicated, but is never
+// altered. On a healthy connection, the messages of one channel arrive in order.
+package transport
+
+import "github.com/wilvane/tidemark/internal/identity"
+
+// MaxMessageBytes is the size of the largest message. It holds a batch of the maximum size with
+// its encoding overhead.
+const MaxMessageBytes = 64 << 20
+
+// Channel is an independent message queue to each peer, so that one kind of traffic cannot
+// starve another.
+type Channel uint8
+
+// The channels, in descending order of priority.
+const (
+	ChannelLiveness Channel = iota // Heartbeats.
+	ChannelReplica                 // Raft and other messages between replicas.
+	ChannelRPC                     // Requests and responses.
+	ChannelSnapshot                // Bulk data.
+	ChannelCount
+)
+
+// Handler receives one message, on the loop. It may retain payload, and must not modify it.
+type Handler = func(from identity.NodeID, payload []byte)
+
+// Transport is one node's connection to its peers. Only the node's loop may use it.
+type Transport interface {
+	// Register sets the handler of channel. Messages on a channel without one are dropped.
+	Register(channel Channel, handler Handler)
+	// Send copies parts into one message, which leaves in env.PhaseSend. It returns false if it
+	// dropped the message: the address is unknown, the queue is full or the message is too large.
+	// A message to the node itself is delivered in a later callback.
+	Send(to identity.NodeID, channel Channel, parts ...[]byte) bool
+	// SetAddress records where node listens. A node that connects also announces its address.
+	SetAddress(node identity.NodeID, address string)
+	// GetBootID returns the latest known boot of node, or zero. In a handler, it is the boot that
+	// sent the message: once a boot has been seen, messages from earlier boots are dropped.
+	GetBootID(node identity.NodeID) identity.BootID
+	// SubscribeDisconnect adds a callback for a connection that breaks or cannot be established.
+	// Messages sent earlier may have been lost. The callback never runs inside Send.
+	SubscribeDisconnect(callback func(node identity.NodeID))
+}
