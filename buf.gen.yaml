@@ -8,4 +8,4 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+size]
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]

@@ -1,0 +1,275 @@
+package tidemarkpb
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// The limits of one request.
+const (
+	MaxKeyBytes   = 8 << 10
+	MaxValueBytes = 4 << 20
+	// MaxBatchBytes limits the keys, values and span bounds of a write, plus
+	// OperationOverheadBytes for each mutation and range delete.
+	MaxBatchBytes          = 16 << 20
+	OperationOverheadBytes = 16
+	MaxPurgeNameBytes      = 256
+	// MaxMessageBytes exceeds the encoded size of every valid request.
+	MaxMessageBytes = MaxBatchBytes + 1<<20
+)
+
+// The size of a scan page.
+const (
+	// DefaultPageRows applies to a ScanRequest whose limit is zero.
+	DefaultPageRows = 1000
+	// MaxPageBytes is the size at which a page ends. Its last row may exceed it.
+	MaxPageBytes = 1 << 20
+)
+
+// maxQuotedKeyBytes limits the part of a key that an error message shows.
+const maxQuotedKeyBytes = 64
+
+// Validate returns an INVALID_ARGUMENT error if the request breaks a limit, or nil. It checks
+// everything that does not depend on a clock or on stored state.
+func (request *Request) Validate() *Error {
+	var operationCount int
+	var failure *Error
+	if request.Write != nil {
+		operationCount, failure = operationCount+1, request.Write.Validate()
+	}
+	if request.Get != nil {
+		operationCount, failure = operationCount+1, request.Get.Validate()
+	}
+	if request.Scan != nil {
+		operationCount, failure = operationCount+1, request.Scan.Validate()
+	}
+	if request.GetTimestamp != nil {
+		operationCount, failure = operationCount+1, request.GetTimestamp.Validate()
+	}
+	switch {
+	case operationCount != 1:
+		return newInvalidError("request has %d operations, expected 1", operationCount)
+	case failure != nil || !request.Direct:
+		return failure
+	case request.GetTimestamp != nil:
+		return newInvalidError("direct is set, but get_timestamp needs several replicas")
+	case request.Write != nil && request.Write.Id == nil:
+		return newInvalidError("id is unset, but a direct write needs one")
+	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0:
+		return newInvalidError("cutoff is 0, but a direct range delete needs one")
+	}
+	return nil
+}
+
+// Validate returns an INVALID_ARGUMENT error if the write breaks a limit, or nil.
+func (request *WriteRequest) Validate() *Error {
+	if len(request.Mutations)+len(request.RangeDeletes) == 0 {
+		return newInvalidError("write has 0 mutations and 0 range_deletes, expected at least 1 of either")
+	}
+	if size := request.GetBatchBytes(); size > MaxBatchBytes {
+		return newInvalidError("batch has %d bytes, above the limit of %d", size, MaxBatchBytes)
+	}
+	for index, mutation := range request.Mutations {
+		if failure := mutation.validate(); failure != nil {
+			return newInvalidError("mutations[%d].%s", index, failure.Message)
+		}
+	}
+	if key := findDuplicateKey(request.Mutations); key != nil {
+		return newInvalidError("mutations has the key %s more than once", quoteKey(key))
+	}
+	if failure := request.validateRangeDeletes(); failure != nil {
+		return failure
+	}
+	if failure := request.Precondition.validate(); failure != nil {
+		return failure
+	}
+	return request.validateID()
+}
+
+// GetBatchBytes returns the size that MaxBatchBytes limits.
+func (request *WriteRequest) GetBatchBytes() int {
+	size := getSpanBytes(request.RangeDeletes)
+	for _, mutation := range request.Mutations {
+		size += len(mutation.GetKey()) + len(mutation.GetValue()) + OperationOverheadBytes
+	}
+	return size
+}
+
+// Validate returns an INVALID_ARGUMENT error if the get breaks a limit, or nil.
+func (request *GetRequest) Validate() *Error {
+	if failure := validateKey("key", request.Key); failure != nil {
+		return failure
+	}
+	return validateTimestamp("read_timestamp", request.ReadTimestamp)
+}
+
+// Validate returns an INVALID_ARGUMENT error if the scan breaks a limit, or nil.
+func (request *ScanRequest) Validate() *Error {
+	if failure := request.Span.Validate("span"); failure != nil {
+		return failure
+	}
+	return validateTimestamp("read_timestamp", request.ReadTimestamp)
+}
+
+// Validate returns an INVALID_ARGUMENT error if the spans break a limit, or nil.
+func (request *GetTimestampRequest) Validate() *Error {
+	if len(request.Spans) == 0 {
+		return newInvalidError("spans has 0 elements, expected at least 1")
+	}
+	if size := getSpanBytes(request.Spans); size > MaxBatchBytes {
+		return newInvalidError("spans has %d bytes, above the limit of %d", size, MaxBatchBytes)
+	}
+	return validateSpans("spans", request.Spans)
+}
+
+// Validate returns an INVALID_ARGUMENT error that names parameter if the span is unset, empty,
+// inverted or unbounded without its flag, or nil.
+func (span *Span) Validate(parameter string) *Error {
+	if span == nil {
+		return newInvalidError("%s is unset", parameter)
+	}
+	if failure := validateBound(parameter, "start", span.Start, span.UnboundedStart); failure != nil {
+		return failure
+	}
+	if failure := validateBound(parameter, "end", span.End, span.UnboundedEnd); failure != nil {
+		return failure
+	}
+	if span.GetKeySpan().IsEmpty() {
+		return newInvalidError("%s is empty or inverted: start %s is not below end %s",
+			parameter, quoteKey(span.Start), quoteKey(span.End))
+	}
+	return nil
+}
+
+func validateBound(parameter, name string, bound []byte, isUnbounded bool) *Error {
+	switch {
+	case isUnbounded && len(bound) > 0:
+		return newInvalidError("%s.%s is %s, but unbounded_%s is set", parameter, name, quoteKey(bound), name)
+	case !isUnbounded && len(bound) == 0:
+		return newInvalidError("%s.%s is empty; set unbounded_%s for a span without that bound", parameter, name, name)
+	case len(bound) > MaxKeyBytes+1: // The successor of the longest key is a valid bound.
+		return newInvalidError("%s.%s has %d bytes, above the limit of %d", parameter, name, len(bound), MaxKeyBytes+1)
+	}
+	return nil
+}
+
+func validateSpans(parameter string, spans []*Span) *Error {
+	for index, span := range spans {
+		if span.Validate(parameter) != nil {
+			return span.Validate(fmt.Sprintf("%s[%d]", parameter, index))
+		}
+	}
+	return nil
+}
+
+func getSpanBytes(spans []*Span) int {
+	size := 0
+	for _, span := range spans {
+		size += len(span.GetStart()) + len(span.GetEnd()) + OperationOverheadBytes
+	}
+	return size
+}
+
+func (mutation *Mutation) validate() *Error {
+	switch size := len(mutation.GetValue()); {
+	case size > MaxValueBytes:
+		return newInvalidError("value has %d bytes, above the limit of %d", size, MaxValueBytes)
+	case size > 0 && mutation.Delete:
+		return newInvalidError("value has %d bytes, but delete is set", size)
+	}
+	return validateKey("key", mutation.GetKey())
+}
+
+// findDuplicateKey returns a key that two mutations share, or nil.
+func findDuplicateKey(mutations []*Mutation) []byte {
+	var stackKeys [8][]byte
+	keys := stackKeys[:0]
+	for _, mutation := range mutations {
+		keys = append(keys, mutation.Key)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for index := 1; index < len(keys); index++ {
+		if bytes.Equal(keys[index-1], keys[index]) {
+			return keys[index]
+		}
+	}
+	return nil
+}
+
+func (request *WriteRequest) validateRangeDeletes() *Error {
+	name := request.Purge.GetName()
+	switch {
+	case len(request.RangeDeletes) == 0 && request.Cutoff != 0:
+		return newInvalidError("cutoff is %d, but the write has no range_deletes", request.Cutoff)
+	case len(name) > MaxPurgeNameBytes:
+		return newInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
+	case len(request.RangeDeletes) == 0 && name != "":
+		return newInvalidError("purge.name is %q, but the write has no range_deletes", name)
+	}
+	if failure := validateSpans("range_deletes", request.RangeDeletes); failure != nil {
+		return failure
+	}
+	return validateTimestamp("cutoff", request.Cutoff)
+}
+
+func (precondition *Precondition) validate() *Error {
+	if precondition == nil {
+		return nil
+	}
+	if precondition.IfAbsent == (precondition.IfTimestamp != 0) {
+		return newInvalidError("precondition has if_absent %t and if_timestamp %d, expected exactly one of them",
+			precondition.IfAbsent, precondition.IfTimestamp)
+	}
+	if failure := validateKey("precondition.key", precondition.Key); failure != nil {
+		return failure
+	}
+	return validateTimestamp("precondition.if_timestamp", precondition.IfTimestamp)
+}
+
+func (request *WriteRequest) validateID() *Error {
+	id := request.Id
+	switch {
+	case id == nil:
+		return nil
+	case id.ClientId == 0 || id.Sequence == 0 || id.Timestamp == 0:
+		return newInvalidError("id has client_id %d, sequence %d and timestamp %d, expected none to be 0",
+			id.ClientId, id.Sequence, id.Timestamp)
+	case request.LowestUnansweredSequence > id.Sequence:
+		return newInvalidError("lowest_unanswered_sequence is %d, above id.sequence %d",
+			request.LowestUnansweredSequence, id.Sequence)
+	}
+	return validateTimestamp("id.timestamp", id.Timestamp)
+}
+
+func validateKey(parameter string, key []byte) *Error {
+	if len(key) == 0 {
+		return newInvalidError("%s has 0 bytes, expected at least 1", parameter)
+	}
+	if len(key) > MaxKeyBytes {
+		return newInvalidError("%s has %d bytes, above the limit of %d", parameter, len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+// validateTimestamp accepts zero, which means none.
+func validateTimestamp(parameter string, timestamp uint64) *Error {
+	if timestamp != 0 && hlc.Timestamp(timestamp) < hlc.MinValidTimestamp {
+		return newInvalidError("%s is %d, below the limit of %d (2020-01-01); timestamps are Unix nanoseconds",
+			parameter, timestamp, uint64(hlc.MinValidTimestamp))
+	}
+	return nil
+}
+
+func quoteKey(key []byte) string {
+	if len(key) > maxQuotedKeyBytes {
+		return fmt.Sprintf("%q... (%d bytes)", key[:maxQuotedKeyBytes], len(key))
+	}
+	return fmt.Sprintf("%q", key)
+}
+
+func newInvalidError(format string, arguments ...any) *Error {
+	return NewError(ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}

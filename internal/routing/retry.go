@@ -1,0 +1,131 @@
+package routing
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	minBackoff = 2 * time.Millisecond
+	// maxBackoff is short, because an election ends at any moment.
+	maxBackoff         = 64 * time.Millisecond
+	minOverloadBackoff = 10 * time.Millisecond
+	maxOverloadBackoff = time.Second
+)
+
+// Retry is the retry state of one request. The zero value is ready for the first attempt.
+type Retry struct {
+	route        *pb.Route
+	lastFailure  *pb.Error
+	node         identity.NodeID
+	rotation     uint32
+	backoffCount uint32
+	// mayHaveApplied is set once an attempt of a write has an unknown outcome.
+	mayHaveApplied bool
+}
+
+// SelectNode returns the node for the next attempt: the hinted leader, unless it is unavailable or
+// has just failed under the same route, and otherwise each available voter in turn. It returns
+// zero if route is nil or no voter is available.
+func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID) bool) identity.NodeID {
+	leader := identity.NodeID(route.GetLeaderNodeId())
+	hasLeaderFailed := route == retry.route && leader == retry.node && IsRouteFailure(retry.lastFailure)
+	retry.route, retry.node = route, 0
+	isLeaderAvailable := leader != 0 && isAvailable(leader)
+	if isLeaderAvailable {
+		retry.node = leader
+		if !hasLeaderFailed {
+			return leader
+		}
+	}
+	replicas := route.GetShard().GetReplicas()
+	for range replicas {
+		replica := replicas[int(retry.rotation)%len(replicas)]
+		retry.rotation++
+		if replica.IsVoter() && replica.GetNode() != leader && isAvailable(replica.GetNode()) {
+			retry.node = replica.GetNode()
+			break
+		}
+	}
+	return retry.node
+}
+
+// GetRoute returns the route of the last attempt.
+func (retry *Retry) GetRoute() *pb.Route { return retry.route }
+
+// GetLastFailure returns the failure of the last failed attempt, or nil.
+func (retry *Retry) GetLastFailure() *pb.Error { return retry.lastFailure }
+
+// RecordFailure records a failed attempt, and reports whether the same request may succeed later.
+func (retry *Retry) RecordFailure(failure *pb.Error) (isRetryable bool) {
+	retry.lastFailure = failure
+	switch failure.Code {
+	case pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+		retry.mayHaveApplied = true
+	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, pb.ErrorCode_ERROR_CODE_ABORTED:
+		// The home shard records these results under the request ID, so they hold for every attempt.
+		retry.mayHaveApplied = false
+	case pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.ErrorCode_ERROR_CODE_CONFLICT:
+		return true
+	default:
+	}
+	return IsRouteFailure(failure)
+}
+
+// GetBackoff returns the delay before the next attempt, given the request's current route and a
+// random jitter in [0, 1). A newer route is tried at once.
+func (retry *Retry) GetBackoff(route *pb.Route, jitter float64) time.Duration {
+	if route != retry.route && IsRouteFailure(retry.lastFailure) {
+		return 0
+	}
+	lowest, highest := minBackoff, maxBackoff
+	if retry.lastFailure.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+		lowest, highest = minOverloadBackoff, maxOverloadBackoff
+	}
+	backoff := min(lowest<<min(retry.backoffCount, 16), highest)
+	retry.backoffCount++
+	return backoff/2 + time.Duration(jitter*float64(backoff/2))
+}
+
+// GetFinalError returns what the caller learns once retries end with the last recorded failure.
+// A write fails as not applied only if that holds for every attempt.
+func (retry *Retry) GetFinalError(isWrite bool) *pb.Error {
+	failure := retry.lastFailure
+	switch {
+	case isWrite && retry.mayHaveApplied:
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the write may have been applied: %s", failure.Message)
+	case IsRouteFailure(failure) || failure.Code == pb.ErrorCode_ERROR_CODE_CONFLICT:
+		return &pb.Error{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, Message: failure.Message}
+	}
+	return failure
+}
+
+// IsRouteFailure reports whether another node may succeed where an attempt failed.
+func IsRouteFailure(failure *pb.Error) bool {
+	switch failure.GetCode() {
+	case pb.ErrorCode_ERROR_CODE_NOT_LEADER, pb.ErrorCode_ERROR_CODE_WRONG_SHARD,
+		pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+		return true
+	default:
+		return false
+	}
+}
+
+// NewTransportError describes an attempt that got no response.
+func NewTransportError(node identity.NodeID, cause error, mayBeDelivered bool) *pb.Error {
+	code := pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+	if mayBeDelivered {
+		code = pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	}
+	return pb.NewError(code, "no response from node %d: %v", node, cause)
+}
+
+// NewNoNodeError describes an attempt for which SelectNode returned zero.
+func NewNoNodeError(route *pb.Route) *pb.Error {
+	if route == nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no route to the key's shard is known")
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no replica of shard %d is reachable", route.Shard.Id)
+}
