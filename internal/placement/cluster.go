@@ -1,0 +1,222 @@
+// Package placement decides where replicas and leaders go. It has no clock, network or storage:
+// each function maps a description of the cluster to decisions.
+package placement
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// ReplicationFactor is the number of voters of a shard, in a cluster with that many nodes.
+const ReplicationFactor = 5
+
+// Node describes one node.
+type Node struct {
+	ID   identity.NodeID
+	Zone string
+	// IsLive is true if the node is reachable now.
+	IsLive bool
+	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
+	IsLeaving bool
+	// IsFull is true if its disk has no room for more replicas.
+	IsFull bool
+}
+
+// CanReceive reports whether a replica may be added to the node.
+func (node Node) CanReceive() bool { return node.IsLive && !node.IsLeaving && !node.IsFull }
+
+// Shard describes one shard.
+type Shard struct {
+	Descriptor *pb.ShardDescriptor
+	// Leader is zero if unknown.
+	Leader      identity.NodeID
+	Bytes       uint64
+	RequestRate float64
+	// Target is the destination of the move in progress, or nil.
+	Target Copyset
+	// IsPinned is true if an operator placed the shard. Only a repair moves it.
+	IsPinned bool
+}
+
+// Copyset is a sorted set of nodes that hold the same shards. It is immutable.
+type Copyset []identity.NodeID
+
+// copysetKey is a comparable Copyset.
+type copysetKey [ReplicationFactor]identity.NodeID
+
+func (copyset Copyset) getKey() (key copysetKey) {
+	copy(key[:], copyset)
+	return key
+}
+
+// Contains reports whether node is a member.
+func (copyset Copyset) Contains(node identity.NodeID) bool { return slices.Contains(copyset, node) }
+
+// Replace returns a copy that lacks removed and has added. Either may be zero.
+func (copyset Copyset) Replace(removed, added identity.NodeID) Copyset {
+	result := make(Copyset, 0, len(copyset)+1)
+	for _, member := range copyset {
+		if member != removed {
+			result = append(result, member)
+		}
+	}
+	if added != 0 {
+		result = append(result, added)
+		slices.Sort(result)
+	}
+	return result
+}
+
+// countMissing returns the number of members that other lacks.
+func (copyset Copyset) countMissing(other Copyset) int {
+	count := 0
+	for _, member := range copyset {
+		if !other.Contains(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetVoters returns the nodes of the descriptor's voters; in a joint configuration, of the new half.
+func GetVoters(descriptor *pb.ShardDescriptor) Copyset {
+	voters := make(Copyset, 0, ReplicationFactor)
+	for _, replica := range descriptor.Replicas {
+		if replica.IsVoter() && replica.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING {
+			voters = append(voters, replica.GetNode())
+		}
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+// IsChanging reports whether the descriptor has a learner or a joint configuration.
+func IsChanging(descriptor *pb.ShardDescriptor) bool {
+	return slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool {
+		return replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER
+	})
+}
+
+// Topology is an immutable index of the nodes.
+type Topology struct {
+	nodes   []Node
+	indexes map[identity.NodeID]int
+	// memberCount is the number of nodes that are not leaving.
+	memberCount int
+	// zoneLimit is the most replicas of one shard in one zone: 2, unless the zones are too few or too small.
+	zoneLimit int
+}
+
+// NewTopology indexes nodes, which are in ID order.
+func NewTopology(nodes []Node) *Topology {
+	topology := &Topology{nodes: nodes, indexes: make(map[identity.NodeID]int, len(nodes))}
+	zoneSizes := map[string]int{}
+	for index, node := range nodes {
+		topology.indexes[node.ID] = index
+		if !node.IsLeaving {
+			topology.memberCount++
+			zoneSizes[node.Zone]++
+		}
+	}
+	for topology.zoneLimit = ReplicationFactor / 2; ; topology.zoneLimit++ {
+		capacity := 0
+		for _, size := range zoneSizes {
+			capacity += min(size, topology.zoneLimit)
+		}
+		if capacity >= topology.getCopysetSize() {
+			return topology
+		}
+	}
+}
+
+// GetNode returns the node with id. An unknown node is down.
+func (topology *Topology) GetNode(id identity.NodeID) Node {
+	if index, isKnown := topology.indexes[id]; isKnown {
+		return topology.nodes[index]
+	}
+	return Node{ID: id}
+}
+
+func (topology *Topology) getCopysetSize() int { return min(ReplicationFactor, topology.memberCount) }
+
+func (topology *Topology) countInZone(copyset Copyset, zone string) int {
+	count := 0
+	for _, member := range copyset {
+		if topology.GetNode(member).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// ExceedsZoneLimit reports whether one zone holds more members of copyset than it has to.
+func (topology *Topology) ExceedsZoneLimit(copyset Copyset) bool {
+	return slices.ContainsFunc(copyset, func(member identity.NodeID) bool {
+		return topology.countInZone(copyset, topology.GetNode(member).Zone) > topology.zoneLimit
+	})
+}
+
+// canMove reports whether each node of target that is not in voters can receive a replica.
+func (topology *Topology) canMove(voters, target Copyset) bool {
+	return !slices.ContainsFunc(target, func(member identity.NodeID) bool {
+		return !voters.Contains(member) && !topology.GetNode(member).CanReceive()
+	})
+}
+
+func (topology *Topology) isLive(copyset Copyset) bool {
+	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return !topology.GetNode(member).IsLive })
+}
+
+func (topology *Topology) hasLeavingNode(copyset Copyset) bool {
+	return slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return topology.GetNode(member).IsLeaving })
+}
+
+func (topology *Topology) hasLiveQuorum(descriptor *pb.ShardDescriptor) bool {
+	return descriptor.HasQuorum(func(id identity.ReplicaID) bool { return topology.GetNode(id.GetNode()).IsLive })
+}
+
+// Step is one membership change.
+type Step struct {
+	Add identity.NodeID
+	// Replaces is zero if the shard gains a voter.
+	Replaces identity.ReplicaID
+}
+
+// GetNextStep returns the next change that brings a shard to target, and false if every node of
+// target is a voter. It replaces unreachable replicas first and the leader last, and replaces
+// within a zone where it can, so that intermediate configurations keep the zone limit.
+func (topology *Topology) GetNextStep(descriptor *pb.ShardDescriptor, leader identity.NodeID, target Copyset) (Step, bool) {
+	const unreachableScore, zoneLimitScore, followerScore = 8, 4, 2
+	voters := GetVoters(descriptor)
+	var best Step
+	bestScore := -1
+	for _, added := range target {
+		if voters.Contains(added) {
+			continue
+		}
+		if best.Add == 0 {
+			best.Add = added
+		}
+		for _, removed := range voters {
+			if target.Contains(removed) {
+				continue
+			}
+			score := 0
+			if !topology.GetNode(removed).IsLive {
+				score += unreachableScore
+			}
+			if !topology.ExceedsZoneLimit(voters.Replace(removed, added)) {
+				score += zoneLimitScore
+			}
+			if removed != leader {
+				score += followerScore
+			}
+			if score > bestScore {
+				best, bestScore = Step{Add: added, Replaces: descriptor.FindReplica(removed).GetReplicaID()}, score
+			}
+		}
+	}
+	return best, best.Add != 0
+}

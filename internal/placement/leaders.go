@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Leader load is balanced between pairs of nodes: one offers leaderships, and the other accepts
+// those that leave it less loaded than the first. Each transfer lowers the sum of the squares of
+// the loads, and both sides use their own current load, so stale figures cause no oscillation.
+const (
+	// idleShardWeight is the request rate that a leadership counts as, so that idle shards spread too.
+	idleShardWeight = 2
+	// An offer needs a source above highLeaderLoad or a target below lowLeaderLoad, times the mean.
+	highLeaderLoad = 1.06
+	lowLeaderLoad  = 0.85
+	// leaderMargin, times the mean, remains between the target's new load and the source's old one.
+	leaderMargin = 0.04
+	// maxTransferCount bounds the transfers that one node offers at a time.
+	maxTransferCount = 64
+)
+
+// Splits by load and for balance are relative to a node's mean, so that a cluster has as few
+// shards as balance needs: each active shard costs a log entry in every batch.
+const (
+	// A shard above hotShardShare splits at once, and one above divisibleShardShare splits if its
+	// node stays above stuckLeaderLoad with nothing to transfer.
+	hotShardShare       = 0.75
+	divisibleShardShare = 0.25
+	stuckLeaderLoad     = 1.15
+	minSplitRequestRate = 40
+	// A shard above largeShardShare of a node's mean bytes is too coarse for the planner.
+	largeShardShare = 0.125
+	minSplitBytes   = 2 << 20
+)
+
+// LeaderLoad is the work of one node as a leader.
+type LeaderLoad struct {
+	LeaderCount, RequestRate float64
+}
+
+// GetWeight returns the quantity that is balanced.
+func (load LeaderLoad) GetWeight() float64 {
+	return load.RequestRate + idleShardWeight*load.LeaderCount
+}
+
+// Add accounts for shardCount more shards, or fewer if it is negative, with requestRate each.
+func (load *LeaderLoad) Add(shardCount, requestRate float64) {
+	load.LeaderCount += shardCount
+	load.RequestRate += shardCount * requestRate
+}
+
+// ShouldTransfer reports whether a leadership with requestRate should go from source to target.
+func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64) bool {
+	// The square root covers the sampling error of low rates.
+	margin := leaderMargin*mean.GetWeight() + math.Sqrt(source.RequestRate)
+	isUneven := source.GetWeight() > highLeaderLoad*mean.GetWeight() || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
+	return isUneven && target.GetWeight()+requestRate+idleShardWeight+margin < source.GetWeight()
+}
+
+// Leadership is a shard that a node leads and could transfer.
+type Leadership struct {
+	ShardID     identity.ShardID
+	RequestRate float64
+	// Candidates are the voters that could lead instead.
+	Candidates []identity.NodeID
+}
+
+// Transfer is one leadership to offer.
+type Transfer struct {
+	ShardID     identity.ShardID
+	RequestRate float64
+	Target      identity.NodeID
+}
+
+// PlanTransfers offers the busiest leaderships first, each to its least loaded candidate.
+// It reorders leaderships and adds the offers to peerLoads.
+func PlanTransfers(own, mean LeaderLoad, peerLoads map[identity.NodeID]LeaderLoad, leaderships []Leadership) []Transfer {
+	slices.SortStableFunc(leaderships, func(left, right Leadership) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
+	var transfers []Transfer
+	for _, leadership := range leaderships {
+		var target identity.NodeID
+		for _, candidate := range leadership.Candidates {
+			if load, isKnown := peerLoads[candidate]; isKnown && (target == 0 || load.GetWeight() < peerLoads[target].GetWeight()) {
+				target = candidate
+			}
+		}
+		load := peerLoads[target]
+		if target == 0 || !ShouldTransfer(own, load, mean, leadership.RequestRate) {
+			continue
+		}
+		own.Add(-1, leadership.RequestRate)
+		load.Add(1, leadership.RequestRate)
+		peerLoads[target] = load
+		transfers = append(transfers, Transfer{ShardID: leadership.ShardID, RequestRate: leadership.RequestRate, Target: target})
+		if len(transfers) == maxTransferCount {
+			break
+		}
+	}
+	return transfers
+}
+
+// IsHotShard reports whether a shard takes too much of one node for any transfer to balance it.
+func IsHotShard(requestRate float64, mean LeaderLoad) bool {
+	return requestRate > max(minSplitRequestRate, hotShardShare*mean.GetWeight())
+}
+
+// NeedsFinerShards reports whether a node that has nothing to transfer should split its busiest
+// shard, which has requestRate.
+func NeedsFinerShards(own, mean LeaderLoad, requestRate float64) bool {
+	return own.GetWeight() > stuckLeaderLoad*mean.GetWeight() &&
+		requestRate > max(minSplitRequestRate, divisibleShardShare*mean.GetWeight())
+}
+
+// IsTooLargeToBalance reports whether a shard of shardBytes holds too much of a node's mean bytes.
+func IsTooLargeToBalance(shardBytes uint64, meanBytes float64, nodeCount int) bool {
+	return nodeCount > ReplicationFactor && float64(shardBytes) > max(minSplitBytes, largeShardShare*meanBytes)
+}
