@@ -1,0 +1,85 @@
+package osenv
+
+import (
+	"runtime"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+// Executor is the production env.Executor: one pool of goroutines for each task class.
+type Executor struct {
+	pools   [env.TaskClassCount]pool
+	workers sync.WaitGroup
+}
+
+type pool struct {
+	mutex    sync.Mutex
+	hasTask  sync.Cond
+	tasks    []func()
+	isClosed bool
+}
+
+// NewExecutor starts the pools, with sizes that follow GOMAXPROCS.
+func NewExecutor() *Executor {
+	coreCount := runtime.GOMAXPROCS(0)
+	workerCounts := [env.TaskClassCount]int{
+		env.TaskLog:        4,
+		env.TaskApply:      coreCount + 2,
+		env.TaskRead:       max(4*coreCount, 16), // Cold reads block on the disk.
+		env.TaskFlush:      max(coreCount, 8),    // Concurrent checkpoints share a manifest sync.
+		env.TaskBackground: max(coreCount, 4),
+	}
+	executor := &Executor{}
+	for class, workerCount := range workerCounts {
+		pool := &executor.pools[class]
+		pool.hasTask.L = &pool.mutex
+		for range workerCount {
+			executor.workers.Go(pool.runWorker)
+		}
+	}
+	return executor
+}
+
+// Submit implements env.Executor. After Close, task never runs.
+func (executor *Executor) Submit(class env.TaskClass, task func()) {
+	pool := &executor.pools[class]
+	pool.mutex.Lock()
+	pool.tasks = append(pool.tasks, task)
+	pool.mutex.Unlock()
+	pool.hasTask.Signal()
+}
+
+// Close discards the queued tasks and waits for the running ones.
+func (executor *Executor) Close() {
+	for class := range executor.pools {
+		pool := &executor.pools[class]
+		pool.mutex.Lock()
+		pool.isClosed = true
+		pool.mutex.Unlock()
+		pool.hasTask.Broadcast()
+	}
+	executor.workers.Wait()
+}
+
+func (pool *pool) runWorker() {
+	for task := pool.waitForTask(); task != nil; task = pool.waitForTask() {
+		task()
+	}
+}
+
+// waitForTask returns nil once the pool is closed.
+func (pool *pool) waitForTask() func() {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for len(pool.tasks) == 0 && !pool.isClosed {
+		pool.hasTask.Wait()
+	}
+	if pool.isClosed {
+		return nil
+	}
+	task := pool.tasks[0]
+	pool.tasks[0] = nil
+	pool.tasks = pool.tasks[1:]
+	return task
+}

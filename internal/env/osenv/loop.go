@@ -1,0 +1,152 @@
+// Package osenv implements the event loop and the executor on Linux.
+package osenv
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+// ErrStopped is returned by Call when the loop stops before it has run the callback.
+var ErrStopped = errors.New("event loop has stopped")
+
+// LoopStats counts a loop's work.
+type LoopStats struct {
+	CycleCount uint64
+	// BusyTime is the wall time spent in cycles.
+	BusyTime time.Duration
+}
+
+// Loop is the production env.Loop. It also waits for sockets, so that a message from a peer
+// reaches its handler without passing between goroutines.
+//
+// Until Run is called, the goroutine that created the loop may use the loop-only methods.
+type Loop struct {
+	origin     time.Time
+	poller     *poller
+	isStopping atomic.Bool
+	stopped    chan struct{}
+
+	mutex     sync.Mutex
+	posted    []func()
+	isWaiting bool // The next Post must wake the poller.
+
+	running  []func()
+	deferred env.DeferQueue
+	timers   env.TimerQueue
+	stats    LoopStats
+}
+
+// NewLoop returns a loop that is not running yet.
+func NewLoop() (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{})}, nil
+}
+
+// GetWallTime implements env.Clock.
+func (loop *Loop) GetWallTime() time.Time { return time.Now() }
+
+// GetMonotonicTime implements env.Clock.
+func (loop *Loop) GetMonotonicTime() time.Duration { return time.Since(loop.origin) }
+
+// Post implements env.Loop. After Stop, callback never runs.
+func (loop *Loop) Post(callback func()) {
+	loop.mutex.Lock()
+	loop.posted = append(loop.posted, callback)
+	mustWake := loop.isWaiting
+	loop.isWaiting = false
+	loop.mutex.Unlock()
+	if mustWake {
+		loop.poller.wake()
+	}
+}
+
+// Defer implements env.Loop.
+func (loop *Loop) Defer(phase env.Phase, callback func()) { loop.deferred.Push(phase, callback) }
+
+// Schedule implements env.Loop.
+func (loop *Loop) Schedule(delay time.Duration, callback func()) env.Timer {
+	return loop.timers.Push(loop.GetMonotonicTime()+max(delay, 0), callback)
+}
+
+// Call runs callback on the loop and waits for it. The loop itself must not call it.
+func (loop *Loop) Call(callback func()) error {
+	done := make(chan struct{})
+	loop.Post(func() {
+		callback()
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-loop.stopped:
+		return ErrStopped
+	}
+}
+
+// GetStats returns the current counters. Only the loop may call it.
+func (loop *Loop) GetStats() LoopStats { return loop.stats }
+
+// Run runs cycles until Stop. It must be called exactly once.
+func (loop *Loop) Run() {
+	defer close(loop.stopped)
+	defer loop.poller.close()
+	loop.runDeferred()
+	for !loop.isStopping.Load() {
+		loop.waitForWork()
+		loop.runCycle()
+	}
+}
+
+// Stop ends Run after the current cycle and waits for it. The loop itself must not call it.
+// Afterwards the caller may use the state that belonged to the loop.
+func (loop *Loop) Stop() {
+	loop.isStopping.Store(true)
+	loop.Post(func() {})
+	<-loop.stopped
+}
+
+func (loop *Loop) waitForWork() {
+	timeout := time.Minute
+	if deadline, hasTimer := loop.timers.GetNextDeadline(); hasTimer {
+		timeout = min(timeout, max(deadline-loop.GetMonotonicTime(), 0))
+	}
+	loop.mutex.Lock()
+	if len(loop.posted) > 0 {
+		timeout = 0
+	}
+	loop.isWaiting = timeout > 0
+	loop.mutex.Unlock()
+	loop.poller.wait(timeout)
+}
+
+func (loop *Loop) runCycle() {
+	loop.mutex.Lock()
+	loop.running, loop.posted, loop.isWaiting = loop.posted, loop.running[:0], false
+	loop.mutex.Unlock()
+
+	startTime, timerLimit := loop.GetMonotonicTime(), loop.timers.GetSequence()
+	for index, callback := range loop.running {
+		loop.running[index] = nil
+		callback()
+	}
+	loop.poller.dispatchEvents()
+	for callback := loop.timers.PopExpired(startTime, timerLimit); callback != nil; callback = loop.timers.PopExpired(startTime, timerLimit) {
+		callback()
+	}
+	loop.runDeferred()
+	loop.stats.CycleCount++
+	loop.stats.BusyTime += loop.GetMonotonicTime() - startTime
+}
+
+func (loop *Loop) runDeferred() {
+	for callback := loop.deferred.Pop(); callback != nil; callback = loop.deferred.Pop() {
+		callback()
+	}
+}

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// Each channel is a byte stream of messages, and a frame carries the next part of one stream.
+// docs/formats/peer-protocol.md specifies both.
+const (
+	frameHeaderBytes   = 13 // Kind, body length, timestamp.
+	messageHeaderBytes = 8  // Payload length, checksum.
+
+	// frameGoodbye is the kind of a sender's last frame. The other kinds are the channels.
+	frameGoodbye = 0xff
+)
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	// maxFrameBytes is each channel's share of one socket write.
+	maxFrameBytes = [ChannelCount]int{
+		ChannelLiveness: 4 << 10, ChannelReplica: 256 << 10, ChannelRPC: 128 << 10, ChannelSnapshot: 32 << 10,
+	}
+	// maxQueueBytes is the queue length at which a channel refuses further messages.
+	maxQueueBytes = [ChannelCount]int{
+		ChannelLiveness: 4 << 10, ChannelReplica: 32 << 20, ChannelRPC: 32 << 20, ChannelSnapshot: 16 << 20,
+	}
+)
+
+// sendQueues holds the unsent part of each channel's stream.
+type sendQueues [ChannelCount]bytes.Buffer
+
+// pushMessage returns false if the message is too large or the queue is full.
+func (queues *sendQueues) pushMessage(channel Channel, parts [][]byte) bool {
+	queue, payloadBytes := &queues[channel], 0
+	for _, part := range parts {
+		payloadBytes += len(part)
+	}
+	if payloadBytes > MaxMessageBytes || queue.Len() >= maxQueueBytes[channel] {
+		return false
+	}
+	queue.Grow(messageHeaderBytes + payloadBytes)
+	message := queue.AvailableBuffer()[:messageHeaderBytes]
+	for _, part := range parts {
+		message = append(message, part...)
+	}
+	binary.LittleEndian.PutUint32(message, uint32(payloadBytes))
+	binary.LittleEndian.PutUint32(message[4:], crc32.Checksum(message[messageHeaderBytes:], checksumTable))
+	queue.Write(message)
+	return true
+}
+
+func (queues *sendQueues) getBytes() int {
+	totalBytes := 0
+	for channel := range queues {
+		totalBytes += queues[channel].Len()
+	}
+	return totalBytes
+}
+
+// appendFrames moves one frame from each non-empty queue to buffer, in order of priority.
+func (queues *sendQueues) appendFrames(buffer []byte, timestamp hlc.Timestamp) []byte {
+	for channel := range queues {
+		if body := queues[channel].Next(maxFrameBytes[channel]); len(body) > 0 {
+			buffer = append(appendFrameHeader(buffer, byte(channel), len(body), timestamp), body...)
+		}
+	}
+	return buffer
+}
+
+// releaseMemory frees the empty queues that a burst has enlarged.
+func (queues *sendQueues) releaseMemory() {
+	for channel := range queues {
+		if queues[channel].Len() == 0 && queues[channel].Cap() > maxFrameBytes[channel] {
+			queues[channel] = bytes.Buffer{}
+		}
+	}
+}
+
+func appendFrameHeader(buffer []byte, kind byte, bodyBytes int, timestamp hlc.Timestamp) []byte {
+	buffer = binary.LittleEndian.AppendUint32(append(buffer, kind), uint32(bodyBytes))
+	return binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
+}
+
+// frameDecoder turns a connection's bytes, in pieces of any size, into messages.
+type frameDecoder struct {
+	onTimestamp func(hlc.Timestamp)
+	onMessage   func(channel Channel, payload []byte)
+
+	header         []byte
+	channel        Channel
+	remainingBytes int // Of the current frame's body.
+	messages       [ChannelCount]partialMessage
+	hasGoodbye     bool
+}
+
+type partialMessage struct {
+	header, payload []byte
+}
+
+// fillBuffer moves bytes from input to buffer until that has size bytes, and reports whether it does.
+func fillBuffer(buffer, input *[]byte, size int) bool {
+	count := min(size-len(*buffer), len(*input))
+	*buffer = append(*buffer, (*input)[:count]...)
+	*input = (*input)[count:]
+	return len(*buffer) == size
+}
+
+// decodeBytes does not retain input. After an error the connection is unusable.
+func (decoder *frameDecoder) decodeBytes(input []byte) error {
+	for len(input) > 0 {
+		if decoder.remainingBytes > 0 {
+			count := min(decoder.remainingBytes, len(input))
+			if err := decoder.decodeBody(input[:count]); err != nil {
+				return err
+			}
+			input, decoder.remainingBytes = input[count:], decoder.remainingBytes-count
+		} else if fillBuffer(&decoder.header, &input, frameHeaderBytes) {
+			if err := decoder.decodeHeader(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (decoder *frameDecoder) decodeHeader() error {
+	header := decoder.header
+	decoder.header = header[:0]
+	kind, bodyBytes := header[0], int(binary.LittleEndian.Uint32(header[1:]))
+	switch {
+	case decoder.hasGoodbye:
+		return fmt.Errorf("frame of kind %d follows the goodbye frame", kind)
+	case kind == frameGoodbye && bodyBytes == 0:
+		decoder.hasGoodbye = true
+	case Channel(kind) < ChannelCount:
+		decoder.channel, decoder.remainingBytes = Channel(kind), bodyBytes
+	default:
+		return fmt.Errorf("invalid frame of kind %d with %d bytes", kind, bodyBytes)
+	}
+	decoder.onTimestamp(hlc.Timestamp(binary.LittleEndian.Uint64(header[5:])))
+	return nil
+}
+
+func (decoder *frameDecoder) decodeBody(input []byte) error {
+	message := &decoder.messages[decoder.channel]
+	for len(input) > 0 && fillBuffer(&message.header, &input, messageHeaderBytes) {
+		payloadBytes := int(binary.LittleEndian.Uint32(message.header))
+		if payloadBytes > MaxMessageBytes {
+			return fmt.Errorf("message of %d bytes on channel %d exceeds the limit of %d", payloadBytes, decoder.channel, MaxMessageBytes)
+		}
+		message.payload = slices.Grow(message.payload, payloadBytes-len(message.payload))
+		if !fillBuffer(&message.payload, &input, payloadBytes) {
+			break
+		}
+		payload, expected := message.payload, binary.LittleEndian.Uint32(message.header[4:])
+		if actual := crc32.Checksum(payload, checksumTable); actual != expected {
+			return fmt.Errorf("checksum mismatch on channel %d: expected %#08x, actual %#08x", decoder.channel, expected, actual)
+		}
+		message.header, message.payload = message.header[:0], nil
+		decoder.onMessage(decoder.channel, payload)
+	}
+	return nil
+}

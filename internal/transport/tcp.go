@@ -1,0 +1,399 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/osenv"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"golang.org/x/time/rate"
+)
+
+const (
+	minRedialDelay, maxRedialDelay = 5 * time.Millisecond, 200 * time.Millisecond
+	defaultIdleTimeout             = time.Minute
+	sweepsPerIdleTimeout           = 6
+	// warningInterval is the least time between two warnings about one peer.
+	warningInterval = 10 * time.Second
+)
+
+var (
+	errRestarted  = errors.New("peer restarted")
+	errSuperseded = errors.New("handshake began before the peer's latest boot was seen")
+)
+
+// TCPOptions configures a TCP transport.
+type TCPOptions struct {
+	ClusterID identity.ClusterID
+	NodeID    identity.NodeID
+	BootID    identity.BootID
+	// Address is announced to peers.
+	Address string
+	// Listener yields TCP connections that have not been read from. The transport closes it.
+	Listener net.Listener
+	Loop     *osenv.Loop
+	Clock    *hlc.Clock
+	// TLS serves both directions, and must accept only the certificates of nodes. It may be nil.
+	TLS *tls.Config
+	// IsBlocked injects partitions: a message is silently dropped if it returns true at the
+	// sender or at the recipient. It runs on the loop, and may be nil.
+	IsBlocked func(from, to identity.NodeID) bool
+	// IdleTimeout closes a connection without traffic. Zero selects one minute.
+	IdleTimeout time.Duration
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Stats describes a TCP transport. Byte counts include framing and TLS.
+type Stats struct {
+	ConnectionCount, QueuedBytes           int
+	SentMessageCount, ReceivedMessageCount uint64
+	SentBytes, ReceivedBytes               uint64
+	WriteCallCount, ReadCallCount          uint64
+	// DroppedMessageCount is the number of messages that Send refused.
+	DroppedMessageCount uint64
+	DisconnectCount     uint64
+}
+
+// peer is what the transport knows about one other node.
+type peer struct {
+	node identity.NodeID
+	// Either address may be the outdated one, so failed dials alternate between them.
+	configuredAddress, announcedAddress string
+	prefersAnnounced                    bool
+	bootID                              identity.BootID
+	bootSeenTime                        time.Duration
+	// active takes new messages. Without it they wait in backlog, and isDialing is true.
+	active      *connection
+	backlog     *sendQueues
+	isDialing   bool
+	redialDelay time.Duration
+	warnings    rate.Sometimes
+}
+
+// TCP is the production Transport. Each pair of nodes shares one connection, which the loop reads
+// and writes without blocking. Only dials and handshakes run on other goroutines.
+type TCP struct {
+	options     TCPOptions
+	handlers    [ChannelCount]Handler
+	subscribers []func(identity.NodeID)
+	peers       map[identity.NodeID]*peer
+	connections map[*connection]struct{}
+	stats       Stats
+
+	unflushed     []*connection
+	flushCallback func()
+	sendTimestamp hlc.Timestamp
+
+	// All connections share these buffers.
+	receiveBuffer, plaintextBuffer, frameBuffer []byte
+
+	lifetime       context.Context
+	cancel         context.CancelFunc
+	goroutines     sync.WaitGroup
+	acceptWarnings rate.Sometimes
+	// unadopted holds the *handshake values that are posted to the loop, for Close.
+	unadopted sync.Map
+}
+
+// NewTCP starts to accept connections. Only the loop may call it.
+func NewTCP(options TCPOptions) *TCP {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.IdleTimeout == 0 {
+		options.IdleTimeout = defaultIdleTimeout
+	}
+	network := &TCP{
+		options:         options,
+		peers:           map[identity.NodeID]*peer{options.NodeID: {node: options.NodeID, bootID: options.BootID}},
+		connections:     map[*connection]struct{}{},
+		receiveBuffer:   make([]byte, receiveBufferBytes),
+		plaintextBuffer: make([]byte, 16<<10),
+		acceptWarnings:  rate.Sometimes{Interval: warningInterval},
+	}
+	network.flushCallback = network.flushConnections
+	network.lifetime, network.cancel = context.WithCancel(context.Background())
+	network.goroutines.Go(network.acceptConnections)
+	network.sweepConnections()
+	return network
+}
+
+// Close closes the listener and every connection. It is called on the loop, or after it has stopped.
+func (network *TCP) Close() {
+	network.cancel()
+	_ = network.options.Listener.Close()
+	network.goroutines.Wait()
+	for link := range network.connections {
+		link.close(nil)
+	}
+	for result := range network.unadopted.Range {
+		network.unadopted.Delete(result)
+		result.(*handshake).socket.closeDescriptor()
+	}
+}
+
+// Register implements Transport.
+func (network *TCP) Register(channel Channel, handler Handler) { network.handlers[channel] = handler }
+
+// SubscribeDisconnect implements Transport.
+func (network *TCP) SubscribeDisconnect(callback func(identity.NodeID)) {
+	network.subscribers = append(network.subscribers, callback)
+}
+
+// SetAddress implements Transport.
+func (network *TCP) SetAddress(node identity.NodeID, address string) {
+	if state := network.getPeer(node); state.configuredAddress != address {
+		state.configuredAddress, state.prefersAnnounced = address, false
+	}
+}
+
+// GetBootID implements Transport.
+func (network *TCP) GetBootID(node identity.NodeID) identity.BootID {
+	if state := network.peers[node]; state != nil {
+		return state.bootID
+	}
+	return 0
+}
+
+// GetStats returns the current statistics. Only the loop may call it.
+func (network *TCP) GetStats() Stats {
+	stats := network.stats
+	stats.ConnectionCount = len(network.connections)
+	for link := range network.connections {
+		stats.QueuedBytes += link.queues.getBytes()
+	}
+	return stats
+}
+
+// Send implements Transport.
+func (network *TCP) Send(to identity.NodeID, channel Channel, parts ...[]byte) bool {
+	if to == network.options.NodeID {
+		payload := bytes.Join(parts, nil)
+		network.options.Loop.Post(func() {
+			if handler := network.handlers[channel]; handler != nil {
+				handler(to, payload)
+			}
+		})
+		return true
+	}
+	if network.options.IsBlocked != nil && network.options.IsBlocked(network.options.NodeID, to) {
+		return true
+	}
+	if queues := network.getQueues(network.peers[to]); queues == nil || !queues.pushMessage(channel, parts) {
+		network.stats.DroppedMessageCount++
+		return false
+	}
+	network.stats.SentMessageCount++
+	return true
+}
+
+// getQueues returns queues that will be flushed or connected, or nil if there is no address.
+func (network *TCP) getQueues(state *peer) *sendQueues {
+	switch {
+	case state == nil:
+		return nil
+	case state.active != nil:
+		network.scheduleFlush(state.active)
+		return state.active.queues
+	case state.getAddress() == "" || network.lifetime.Err() != nil:
+		return nil
+	}
+	if state.backlog == nil {
+		state.backlog = &sendQueues{}
+		network.scheduleDial(state)
+	}
+	return state.backlog
+}
+
+func (network *TCP) getPeer(node identity.NodeID) *peer {
+	if network.peers[node] == nil {
+		network.peers[node] = &peer{node: node, warnings: rate.Sometimes{Interval: warningInterval}}
+	}
+	return network.peers[node]
+}
+
+func (state *peer) getAddress() string {
+	if state.configuredAddress == "" || state.prefersAnnounced && state.announcedAddress != "" {
+		return state.announcedAddress
+	}
+	return state.configuredAddress
+}
+
+func (network *TCP) scheduleFlush(link *connection) {
+	if link.isFlushScheduled {
+		return
+	}
+	link.isFlushScheduled = true
+	if len(network.unflushed) == 0 {
+		network.options.Loop.Defer(env.PhaseSend, network.flushCallback)
+	}
+	network.unflushed = append(network.unflushed, link)
+}
+
+func (network *TCP) flushConnections() {
+	network.sendTimestamp = network.options.Clock.GetTimestamp()
+	// A disconnect callback may send, which appends to unflushed.
+	for index := 0; index < len(network.unflushed); index++ {
+		link := network.unflushed[index]
+		link.isFlushScheduled = false
+		if !link.isClosed {
+			if err := link.flushQueues(); err != nil {
+				link.close(err)
+			}
+		}
+	}
+	clear(network.unflushed)
+	network.unflushed = network.unflushed[:0]
+}
+
+// sweepConnections retires idle connections, and closes those that do not finish retiring.
+func (network *TCP) sweepConnections() {
+	if network.lifetime.Err() != nil {
+		return
+	}
+	for link := range network.connections {
+		link.queues.releaseMemory()
+		link.idleSweepCount++
+		if link.idleSweepCount > sweepsPerIdleTimeout && link.isRetiring {
+			link.close(nil)
+		} else if link.idleSweepCount > sweepsPerIdleTimeout {
+			link.retire()
+		}
+	}
+	network.options.Loop.Schedule(network.options.IdleTimeout/sweepsPerIdleTimeout, network.sweepConnections)
+}
+
+func (network *TCP) reportDisconnect(state *peer, cause error) {
+	if network.lifetime.Err() != nil {
+		return
+	}
+	network.stats.DisconnectCount++
+	state.warnings.Do(func() {
+		network.options.Logger.Warn("no connection to peer", "peer", state.node, "address", state.getAddress(), "error", cause)
+	})
+	for _, callback := range network.subscribers {
+		callback(state.node)
+	}
+}
+
+func (network *TCP) scheduleDial(state *peer) {
+	if state.isDialing {
+		return
+	}
+	state.isDialing = true
+	network.options.Loop.Schedule(state.redialDelay, func() {
+		if state.active != nil || network.lifetime.Err() != nil {
+			state.isDialing = false
+			return
+		}
+		address := state.getAddress()
+		network.goroutines.Go(func() {
+			result, err := network.dialPeer(state.node, address)
+			if err != nil {
+				network.options.Loop.Post(func() { network.finishDial(state, err) })
+			} else {
+				network.postHandshake(result, func(err error) { network.finishDial(state, err) })
+			}
+		})
+	})
+}
+
+func (network *TCP) finishDial(state *peer, err error) {
+	state.isDialing = false
+	if err != nil && state.active == nil {
+		state.backlog = nil
+		state.redialDelay = min(max(2*state.redialDelay, minRedialDelay), maxRedialDelay)
+		network.reportDisconnect(state, err)
+		state.prefersAnnounced = !state.prefersAnnounced
+	} else if state.backlog != nil {
+		network.scheduleDial(state)
+	}
+}
+
+func (network *TCP) acceptConnections() {
+	acceptUntilClosed(network.options.Listener, func(incoming net.Conn) {
+		network.goroutines.Go(func() {
+			result, err := network.acceptPeer(incoming)
+			if err == nil {
+				network.postHandshake(result, func(error) {})
+			} else if network.lifetime.Err() == nil {
+				network.acceptWarnings.Do(func() {
+					network.options.Logger.Warn("refused peer connection", "address", incoming.RemoteAddr().String(), "error", err)
+				})
+			}
+		})
+	})
+}
+
+// postHandshake passes result to the loop, where done receives the outcome of adopting it.
+func (network *TCP) postHandshake(result *handshake, done func(error)) {
+	network.unadopted.Store(result, nil)
+	network.options.Loop.Post(func() {
+		if _, isOpen := network.unadopted.LoadAndDelete(result); isOpen {
+			err := network.adoptConnection(result)
+			if err != nil {
+				result.socket.closeDescriptor()
+			}
+			done(err)
+		}
+	})
+}
+
+// adoptBoot makes the boot of result current. Boot IDs have no order, but a node runs one process
+// at a time: a boot that was alive after another one was seen is the later of the two.
+func (network *TCP) adoptBoot(state *peer, result *handshake) error {
+	if state.bootID == result.peer.BootID {
+		return nil
+	}
+	if state.bootID != 0 && result.startTime < state.bootSeenTime {
+		return errSuperseded
+	}
+	for link := range network.connections {
+		if link.owner == state {
+			link.close(errRestarted)
+		}
+	}
+	state.bootID, state.bootSeenTime = result.peer.BootID, network.options.Loop.GetMonotonicTime()
+	return nil
+}
+
+func (network *TCP) adoptConnection(result *handshake) error {
+	state := network.getPeer(result.peer.NodeID)
+	if err := network.adoptBoot(state, result); err != nil {
+		return err
+	}
+	link := &connection{handshake: result, network: network, owner: state, queues: &sendQueues{}}
+	link.tls, _ = result.stream.(*tls.Conn)
+	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage}
+	var err error
+	if link.watch, err = network.options.Loop.Watch(result.socket.descriptor, link.handleReady); err != nil {
+		return err
+	}
+	network.connections[link] = struct{}{}
+	state.announcedAddress, state.prefersAnnounced, state.redialDelay = result.address, true, 0
+
+	// Of two connections, both nodes keep the one that the lower node dialed, or else the newer.
+	if state.active != nil && state.active.dialer < link.dialer {
+		link.retire()
+	} else {
+		if state.active != nil {
+			state.active.retire()
+		}
+		state.active = link
+		if state.backlog != nil {
+			link.queues, state.backlog = state.backlog, nil
+			network.scheduleFlush(link)
+		}
+	}
+	link.processInput(nil) // TLS may have read beyond the handshake.
+	return nil
+}
