@@ -1,0 +1,165 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tidwall/btree"
+)
+
+const (
+	maxReportedViolations = 10
+	// infiniteTime is the time of an event that has not been observed.
+	infiniteTime time.Duration = math.MaxInt64
+	// infiniteTimestamp is the commit timestamp of something that never commits.
+	infiniteTimestamp uint64 = math.MaxUint64
+)
+
+// Options configures a Checker.
+type Options struct {
+	// RecordsLateWrites fills Report.LateWriteWindows.
+	RecordsLateWrites bool
+}
+
+// Checker checks a history while it is recorded. It is deterministic, and not safe for concurrent use.
+type Checker struct {
+	options Options
+	report  Report
+
+	queuedWrites []*Write
+	queuedReads  []*Read
+	// advancedTime is the highest time passed to Advance.
+	advancedTime time.Duration
+
+	keys btree.Map[string, *keyHistory]
+	// uncertainKeys is the subset of keys that an unresolved write mutates.
+	uncertainKeys btree.Map[string, *keyHistory]
+	// rangeDeletes is sorted by commit timestamp.
+	rangeDeletes []*rangeDelete
+	// uncertainRangeDeletes holds the writes with range deletes whose commit timestamp or cutoff is unknown.
+	uncertainRangeDeletes []*uncertainWrite
+	// prunedTimestamp is the lowest timestamp at which the model is complete.
+	prunedTimestamp uint64
+}
+
+// New returns a checker for a store that holds no rows, or only rows marked PreexistingValue.
+func New(options Options) *Checker { return &Checker{options: options} }
+
+// Check checks a complete history.
+func Check(history History) Report {
+	checker := New(Options{RecordsLateWrites: true})
+	for index := range history.Writes {
+		checker.AddWrite(&history.Writes[index])
+	}
+	for index := range history.Reads {
+		checker.AddRead(&history.Reads[index])
+	}
+	return checker.Finish()
+}
+
+// AddWrite records a completed call. The checker retains write and does not modify it.
+func (checker *Checker) AddWrite(write *Write) {
+	checker.queuedWrites = append(checker.queuedWrites, write)
+}
+
+// AddRead records a completed call. The checker retains read and does not modify it.
+func (checker *Checker) AddRead(read *Read) {
+	checker.queuedReads = append(checker.queuedReads, read)
+}
+
+// Advance checks the operations that ended before completeTime. Every operation that started
+// before completeTime must have been added.
+func (checker *Checker) Advance(completeTime time.Duration) {
+	checker.advancedTime = max(checker.advancedTime, completeTime)
+	slices.SortStableFunc(checker.queuedWrites, func(left, right *Write) int { return cmp.Compare(left.EndTime, right.EndTime) })
+	for _, write := range checker.queuedWrites {
+		checker.applyWrite(write)
+	}
+	checker.queuedWrites = nil
+
+	reads := checker.queuedReads
+	slices.SortStableFunc(reads, func(left, right *Read) int { return cmp.Compare(left.EndTime, right.EndTime) })
+	readyCount := sort.Search(len(reads), func(index int) bool { return reads[index].EndTime >= completeTime })
+	for _, read := range reads[:readyCount] {
+		checker.checkRead(read)
+	}
+	checker.queuedReads = slices.Delete(reads, 0, readyCount)
+}
+
+// Finish checks every remaining operation and returns the final report.
+func (checker *Checker) Finish() Report {
+	checker.Advance(infiniteTime)
+	for _, deletion := range checker.rangeDeletes {
+		checker.recordLateWriteWindow(deletion)
+	}
+	checker.rangeDeletes = nil
+	return checker.report
+}
+
+// GetReport returns the results so far.
+func (checker *Checker) GetReport() Report { return checker.report }
+
+// GetKeyCount returns the number of keys in the model, which determines its memory use.
+func (checker *Checker) GetKeyCount() int { return checker.keys.Len() }
+
+func (checker *Checker) reportViolation(kind ViolationKind, format string, arguments ...any) {
+	checker.report.ViolationCount++
+	if len(checker.report.Violations) < maxReportedViolations {
+		checker.report.Violations = append(checker.report.Violations, Violation{kind, fmt.Sprintf(format, arguments...)})
+	}
+}
+
+func (checker *Checker) recordLateWriteWindow(deletion *rangeDelete) {
+	if checker.options.RecordsLateWrites && deletion.write.HasDefaultCutoff && deletion.write.Outcome == OutcomeAcknowledged {
+		checker.report.LateWriteWindows = append(checker.report.LateWriteWindows, deletion.lateWriteWindow)
+	}
+}
+
+// Prune discards the versions that no read at or above timestamp can return, and every key for
+// which isRetained, if not nil, returns false. Later reads at a lower given timestamp are skipped.
+// Reads of discarded keys must no longer be added; those already added are dropped, if isRetained
+// returns false for the start of their span.
+func (checker *Checker) Prune(timestamp uint64, isRetained func(key string) bool) {
+	if isRetained == nil {
+		isRetained = func(string) bool { return true }
+	}
+	checker.Advance(checker.advancedTime)
+	checker.prunedTimestamp = max(checker.prunedTimestamp, timestamp)
+	checker.queuedReads = slices.DeleteFunc(checker.queuedReads, func(read *Read) bool { return !isRetained(read.Span.Start) })
+	// Every operation that is still to be checked starts at or after oldestStartTime.
+	oldestStartTime := checker.advancedTime
+	for _, read := range checker.queuedReads {
+		oldestStartTime = min(oldestStartTime, read.StartTime)
+	}
+
+	var discardedKeys []string
+	for key, history := range ascendSpan(&checker.keys, Span{}) {
+		if len(history.uncertain) == 0 {
+			history.pruneVersions(timestamp, oldestStartTime)
+		}
+		if len(history.versions)+len(history.uncertain) == 0 || !isRetained(key) {
+			discardedKeys = append(discardedKeys, key)
+		}
+	}
+	for _, key := range discardedKeys {
+		checker.keys.Delete(key)
+		checker.uncertainKeys.Delete(key)
+	}
+
+	checker.rangeDeletes = slices.DeleteFunc(checker.rangeDeletes, func(deletion *rangeDelete) bool {
+		if deletion.commit > timestamp || deletion.acknowledgedTime >= oldestStartTime {
+			return false
+		}
+		for _, span := range deletion.write.RangeDeletes {
+			for range ascendSpan(&checker.uncertainKeys, span) {
+				return false // It may cover a put whose timestamp is learned later.
+			}
+		}
+		checker.recordLateWriteWindow(deletion)
+		return true
+	})
+}
