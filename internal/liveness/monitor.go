@@ -225,17 +225,18 @@ func (monitor *Monitor) isResponsive(state *peer) bool {
 	return now-state.heardAt < Timeout && now-state.confirmedAt < Timeout+HeartbeatInterval
 }
 
-// updateClockReference takes the median of the own and the live peers' wall times.
+// updateClockReference takes the median of the own and the peers' wall times. A peer that is down
+// keeps its last estimate, so that a partition cannot give two wrong clocks the majority.
 func (monitor *Monitor) updateClockReference() {
 	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
 	wallTimes := append(monitor.wallTimes[:0], wallTime)
 	for _, state := range monitor.sortedPeers {
-		if state.isLive && state.wallOrigin != 0 {
+		if state.wallOrigin != 0 {
 			wallTimes = append(wallTimes, state.wallOrigin.Add(now))
 		}
 	}
 	monitor.wallTimes = wallTimes
-	// Fewer than three clocks cannot outvote a wrong one. An isolated node keeps its reference.
+	// Fewer than three clocks cannot outvote a wrong one.
 	if len(wallTimes) >= 3 || len(monitor.peers) < 2 {
 		slices.Sort(wallTimes)
 		lowerMedian, upperMedian := wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]

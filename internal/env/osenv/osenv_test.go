@@ -1,0 +1,87 @@
+package osenv
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+func startLoop(t testing.TB) *Loop {
+	loop, err := NewLoop()
+	require.NoError(t, err)
+	go loop.Run()
+	t.Cleanup(loop.Stop)
+	return loop
+}
+
+func TestCycleContinuesWithTheEarliestPhase(t *testing.T) {
+	loop := startLoop(t)
+	var actual []string
+	record := func(name string) func() { return func() { actual = append(actual, name) } }
+	done := make(chan struct{})
+	loop.Post(func() {
+		loop.Schedule(2*time.Millisecond, func() { close(done) })
+		loop.Schedule(time.Millisecond, record("timer"))
+		loop.Schedule(0, record("cancelled")).Cancel()
+		loop.Defer(env.PhaseSend, record("send"))
+		loop.Defer(env.PhaseSubmit, func() { loop.Defer(env.PhasePropose, record("second propose")) })
+		loop.Defer(env.PhaseSubmit, record("submit"))
+		loop.Defer(env.PhasePropose, record("first propose"))
+	})
+	<-done
+	require.ElementsMatch(t, []string{"first propose", "second propose", "submit", "send", "timer"}, actual)
+	require.Equal(t, []string{"first propose", "second propose", "submit", "send"}, actual[:4])
+}
+
+func TestConcurrentPostsKeepTheirOrder(t *testing.T) {
+	const posterCount, postCount = 8, 2000
+	loop := startLoop(t)
+	var orderedCounts [posterCount]int
+	var posters sync.WaitGroup
+	for poster := range posterCount {
+		posters.Go(func() {
+			for sequence := range postCount {
+				loop.Post(func() {
+					if orderedCounts[poster] == sequence {
+						orderedCounts[poster]++
+					}
+				})
+				if sequence%100 == 99 {
+					_ = loop.Call(func() {})
+				}
+			}
+		})
+	}
+	posters.Wait()
+	for _, actual := range orderedCounts {
+		require.Equal(t, postCount, actual)
+	}
+}
+
+func TestCallFailsAfterStop(t *testing.T) {
+	loop := startLoop(t)
+	loop.Stop()
+	require.ErrorIs(t, loop.Call(func() {}), ErrStopped)
+}
+
+func TestBlockedClassDelaysNoOther(t *testing.T) {
+	const taskCount = 1000
+	executor := NewExecutor()
+	defer executor.Close()
+	release, results := make(chan struct{}), make(chan env.TaskClass, taskCount+1)
+	for range taskCount {
+		executor.Submit(env.TaskBackground, func() {
+			<-release
+			results <- env.TaskBackground
+		})
+	}
+	executor.Submit(env.TaskRead, func() { results <- env.TaskRead })
+	require.Equal(t, env.TaskRead, <-results)
+	close(release)
+	for range taskCount {
+		require.Equal(t, env.TaskBackground, <-results)
+	}
+}

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/hex"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"pgregory.net/rapid"
+)
+
+type decodedMessages [ChannelCount][]string
+
+func decodeInPieces(input []byte, pieceBytes int) (messages decodedMessages, err error) {
+	decoder := frameDecoder{
+		onTimestamp: func(hlc.Timestamp) {},
+		onMessage:   func(channel Channel, payload []byte) { messages[channel] = append(messages[channel], string(payload)) },
+	}
+	for len(input) > 0 && err == nil {
+		count := min(pieceBytes, len(input))
+		err, input = decoder.decodeBytes(input[:count]), input[count:]
+	}
+	return messages, err
+}
+
+func encodeSample() []byte {
+	var queues sendQueues
+	queues.pushMessage(ChannelRPC, [][]byte{[]byte("ab"), []byte("c")})
+	return queues.appendFrames(nil, 0x0102030405060708)
+}
+
+func TestFrameEncodingIsStable(t *testing.T) {
+	expected := "02" + "0b000000" + "0807060504030201" + "03000000" + "b73f4b36" + "616263"
+	require.Equal(t, expected, hex.EncodeToString(encodeSample()))
+}
+
+func TestFramesRoundTripInAnyPieces(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var queues sendQueues
+		var expected decodedMessages
+		var encoded []byte
+		for range rapid.IntRange(1, 12).Draw(t, "messageCount") {
+			channel := Channel(rapid.IntRange(0, int(ChannelCount)-1).Draw(t, "channel"))
+			payload := makePayload(rapid.IntRange(0, 80<<10).Draw(t, "payloadBytes"))
+			if queues.pushMessage(channel, [][]byte{payload}) {
+				expected[channel] = append(expected[channel], string(payload))
+			}
+			if rapid.Bool().Draw(t, "isFlushed") {
+				encoded = queues.appendFrames(encoded, 1)
+			}
+		}
+		for queues.getBytes() > 0 {
+			encoded = queues.appendFrames(encoded, 1)
+		}
+		actual, err := decodeInPieces(encoded, rapid.IntRange(1, 1<<20).Draw(t, "pieceBytes"))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	})
+}
+
+func TestCorruptMessageIsNeverDelivered(t *testing.T) {
+	for bit := frameHeaderBytes * 8; bit < len(encodeSample())*8; bit++ {
+		encoded := encodeSample()
+		encoded[bit/8] ^= 1 << (bit % 8)
+		actual, _ := decodeInPieces(encoded, len(encoded))
+		require.Equal(t, decodedMessages{}, actual, "bit %d", bit)
+	}
+}
+
+func FuzzDecodeBytes(f *testing.F) {
+	f.Add(bytes.Repeat(encodeSample(), 2), uint8(3))
+	f.Add(append(appendFrameHeader(nil, frameGoodbye, 0, 1), encodeSample()...), uint8(0))
+	f.Fuzz(func(t *testing.T, input []byte, pieceBytes uint8) {
+		expected, expectedErr := decodeInPieces(input, len(input))
+		actual, actualErr := decodeInPieces(input, int(pieceBytes)+1)
+		require.Equal(t, expected, actual)
+		require.Equal(t, expectedErr, actualErr)
+	})
+}
