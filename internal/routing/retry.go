@@ -9,10 +9,11 @@ import (
 
 const (
 	minBackoff = 2 * time.Millisecond
-	// maxBackoff is short, because an election ends at any moment.
-	maxBackoff         = 64 * time.Millisecond
-	minOverloadBackoff = 10 * time.Millisecond
-	maxOverloadBackoff = time.Second
+	// maxElectionBackoff applies to the first electionBackoffCount delays, which outlast an election.
+	maxElectionBackoff   = 32 * time.Millisecond
+	electionBackoffCount = 40
+	minOverloadBackoff   = 10 * time.Millisecond
+	maxBackoff           = 500 * time.Millisecond
 )
 
 // Retry is the retry state of one request. The zero value is ready for the first attempt.
@@ -82,7 +83,9 @@ func (retry *Retry) GetBackoff(route *pb.Route, jitter float64) time.Duration {
 	}
 	lowest, highest := minBackoff, maxBackoff
 	if retry.lastFailure.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
-		lowest, highest = minOverloadBackoff, maxOverloadBackoff
+		lowest = minOverloadBackoff
+	} else if retry.backoffCount < electionBackoffCount {
+		highest = maxElectionBackoff
 	}
 	backoff := min(lowest<<min(retry.backoffCount, 16), highest)
 	retry.backoffCount++

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// Batch is an atomic write of puts, point deletes and range deletes, on any shards. The zero value
+// is empty. It refers to the given slices until Write or WriteAsync returns. Write reports an
+// invalid batch. A Batch is not safe for concurrent use.
+type Batch struct {
+	mutations    []*pb.Mutation
+	rangeDeletes []*pb.Span
+	cutoff       Timestamp
+	precondition *pb.Precondition
+	purge        *pb.PurgeOptions
+	// misuse is a mistake that the request cannot express.
+	misuse *pb.Error
+}
+
+// Put stores value under key.
+func (batch *Batch) Put(key, value []byte) { batch.addMutation(key, value, false) }
+
+// Delete removes key.
+func (batch *Batch) Delete(key []byte) { batch.addMutation(key, nil, true) }
+
+// DeleteRange removes the versions in span that are visible at the batch's cutoff. The puts of
+// the same batch are above the cutoff, so they survive.
+func (batch *Batch) DeleteRange(span Span) {
+	batch.rangeDeletes = append(batch.rangeDeletes, span.toProto())
+}
+
+// SetCutoff makes the range deletes remove the versions at or below cutoff, which must not be zero.
+// Without it, the cutoff covers every write acknowledged before the call began.
+func (batch *Batch) SetCutoff(cutoff Timestamp) {
+	if cutoff == 0 {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0; omit SetCutoff for the default cutoff")
+	}
+	batch.cutoff = cutoff
+}
+
+// RequireTimestamp applies the batch only if the visible version of key has the given timestamp.
+// A batch has at most one precondition.
+func (batch *Batch) RequireTimestamp(key []byte, timestamp Timestamp) {
+	batch.setPrecondition(&pb.Precondition{Key: key, IfTimestamp: uint64(timestamp)})
+}
+
+// RequireAbsent applies the batch only if key has no visible version. A batch has at most one
+// precondition.
+func (batch *Batch) RequireAbsent(key []byte) {
+	batch.setPrecondition(&pb.Precondition{Key: key, IfAbsent: true})
+}
+
+// SetPurgeName names the range deletes. A later write with the same name returns the first result
+// for as long as its receipt is kept.
+func (batch *Batch) SetPurgeName(name string) { batch.getPurge().Name = name }
+
+// AllowLargePurge permits range deletes above the cluster's size and shard count limits.
+func (batch *Batch) AllowLargePurge() { batch.getPurge().AllowLarge = true }
+
+// Reset empties the batch and keeps its memory.
+func (batch *Batch) Reset() { *batch = Batch{mutations: batch.mutations[:0]} }
+
+func (batch *Batch) addMutation(key, value []byte, isDelete bool) {
+	index := len(batch.mutations)
+	batch.mutations = slices.Grow(batch.mutations, 1)[:index+1]
+	if batch.mutations[index] == nil {
+		batch.mutations[index] = &pb.Mutation{}
+	}
+	mutation := batch.mutations[index]
+	mutation.Key, mutation.Value, mutation.Delete = key, value, isDelete
+}
+
+func (batch *Batch) setPrecondition(precondition *pb.Precondition) {
+	if batch.precondition != nil {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "batch has 2 preconditions, above the limit of 1")
+	}
+	batch.precondition = precondition
+}
+
+func (batch *Batch) getPurge() *pb.PurgeOptions {
+	if batch.purge == nil {
+		batch.purge = &pb.PurgeOptions{}
+	}
+	return batch.purge
+}

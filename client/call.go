@@ -1,0 +1,242 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// forwardingDelay is the age at which a call whose leader is unreachable lets another node forward
+// it. The cluster has replaced a failed leader by then, so only the client's own path is broken.
+const forwardingDelay = time.Second
+
+type operation uint8
+
+const (
+	operationWrite operation = iota
+	operationGet
+	operationScan
+	operationGetTimestamp
+)
+
+// writeID is the part of a request ID that differs between the writes of one client.
+type writeID struct {
+	sequence, lowestUnanswered uint64
+	timestamp                  Timestamp
+}
+
+// call is one operation with its retries. It has one owner at a time: a running goroutine, the
+// pending calls of a connection, or the delayed calls of the monitor.
+type call struct {
+	client *Client
+	ctx    context.Context
+	done   func(*pb.Response, error)
+	// payload is the encoded Request, without the fields that appendAttempt adds.
+	payload []byte
+	// span is the span of a scan. For other operations only Start is set, to the key to route by.
+	span      keyspan.Span
+	operation operation
+	isReverse bool
+	// avoidsLeader sends the call to a follower.
+	avoidsLeader bool
+	// isForwarded is set while the current attempt relies on forwarding to reach the leader.
+	isForwarded  bool
+	timeoutCount uint8
+	replicaNode  identity.NodeID
+	id           writeID
+	cutoff       Timestamp
+	retry        routing.Retry
+	startTime    time.Duration
+	// attemptTime is when the current attempt began or, for a delayed call, when the next one is due.
+	attemptTime time.Duration
+}
+
+// newCall validates and encodes request, and reserves its share of the pending limits.
+func (client *Client) newCall(ctx context.Context, request *pb.Request, span keyspan.Span) (*call, error) {
+	if failure := request.Validate(); failure != nil {
+		return nil, convertError(failure, nil)
+	}
+	size := request.SizeVT()
+	callCount, byteCount := client.pendingCalls.Add(1), client.pendingBytes.Add(int64(size))
+	if callCount > int64(client.options.MaxPendingCalls) || (callCount > 1 && byteCount > int64(client.options.MaxPendingBytes)) {
+		client.releasePending(size)
+		return nil, newError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "client has %d pending calls of %d bytes; MaxPendingCalls is %d and MaxPendingBytes is %d",
+			callCount, byteCount, client.options.MaxPendingCalls, client.options.MaxPendingBytes)
+	}
+	payload := make([]byte, size, size+len(span.Start)+len(span.End))
+	_, _ = request.MarshalToSizedBufferVT(payload) // It cannot fail on a buffer of its size.
+	bounds := append(append(payload[size:], span.Start...), span.End...)
+	now := client.getTime()
+	call := &call{
+		client: client, ctx: ctx, payload: payload, startTime: now, attemptTime: now,
+		span: keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]},
+	}
+	switch {
+	case request.Get != nil:
+		call.operation, call.replicaNode = operationGet, identity.NodeID(request.Get.ReplicaNodeId)
+	case request.Scan != nil:
+		call.operation, call.replicaNode = operationScan, identity.NodeID(request.Scan.ReplicaNodeId)
+		call.isReverse = request.Scan.Reverse
+	case request.GetTimestamp != nil:
+		call.operation = operationGetTimestamp
+	}
+	return call, nil
+}
+
+func (client *Client) releasePending(size int) {
+	client.pendingCalls.Add(-1)
+	client.pendingBytes.Add(-int64(size))
+}
+
+func (call *call) startWrite() {
+	call.renewID()
+	call.dispatch()
+}
+
+// renewID replaces the request ID, if the call has one.
+func (call *call) renewID() {
+	call.releaseID()
+	client := call.client
+	call.id.timestamp = NewTimestamp(time.Now())
+	client.sequenceMutex.Lock()
+	call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
+	client.sequenceMutex.Unlock()
+}
+
+func (call *call) releaseID() {
+	if call.id.sequence != 0 {
+		call.client.sequenceMutex.Lock()
+		call.client.sequencer.Release(call.id.sequence)
+		call.client.sequenceMutex.Unlock()
+	}
+}
+
+// findSegment returns the route that the call needs first. The caller holds routeMutex.
+func (call *call) findSegment() routing.Segment {
+	if call.operation == operationScan {
+		return call.client.routes.FindEdge(call.span, call.isReverse)
+	}
+	return call.client.routes.FindSegment(call.span.Start)
+}
+
+func (call *call) findRoute() *pb.Route {
+	call.client.routeMutex.RLock()
+	defer call.client.routeMutex.RUnlock()
+	return call.findSegment().Route
+}
+
+// dispatch starts an attempt at attemptTime.
+func (call *call) dispatch() {
+	if cause := call.getEndCause(call.attemptTime); cause != nil {
+		call.fail(cause)
+		return
+	}
+	connection, isDirect := call.selectConnection()
+	if connection == nil {
+		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
+	} else if err := connection.enqueue(call, isDirect); err != nil {
+		call.handleFailure(routing.NewTransportError(connection.node, err, false))
+	}
+}
+
+// selectConnection returns the connection for the next attempt, or nil, and whether that node can
+// serve the call from one replica.
+func (call *call) selectConnection() (selected *connection, isDirect bool) {
+	client := call.client
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	segment := call.findSegment()
+	leader := identity.NodeID(segment.Route.GetLeaderNodeId())
+	node := call.retry.SelectNode(segment.Route, func(node identity.NodeID) bool {
+		connection := client.connections[node]
+		if node == leader {
+			return !call.avoidsLeader && connection.isUp()
+		}
+		return connection.isResponsive(call.attemptTime)
+	})
+	if named := client.connections[call.replicaNode]; named.isUp() {
+		return named, false
+	}
+	if node == 0 {
+		call.isForwarded = true
+		return client.findResponsiveConnection(nil, 0), false
+	}
+	call.isForwarded = call.attemptTime-call.startTime > forwardingDelay && !client.connections[leader].isUp()
+	isLocal := call.operation != operationGetTimestamp && call.replicaNode == 0 &&
+		(call.operation != operationScan || segment.Span.Equal(call.span))
+	return client.connections[node], isLocal && !call.isForwarded
+}
+
+func (call *call) handleResponse(response *pb.Response) {
+	hasResult := [...]bool{
+		operationWrite: response.Write != nil, operationGet: response.Get != nil,
+		operationScan: response.Scan != nil, operationGetTimestamp: response.GetTimestamp != nil,
+	}
+	switch {
+	case response.Error != nil:
+		call.client.updateRoutes(response.Error.Routes)
+		call.handleFailure(response.Error)
+	case hasResult[call.operation]:
+		call.finish(response, nil)
+	default:
+		call.handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "response has neither an error nor the operation's result"))
+	}
+}
+
+// handleFailure retries or ends the call after a failed attempt.
+func (call *call) handleFailure(failure *pb.Error) {
+	isRetryable := call.retry.RecordFailure(failure)
+	if failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED && call.operation == operationWrite {
+		call.renewID()
+	} else if !isRetryable {
+		call.fail(nil)
+		return
+	}
+	backoff := call.retry.GetBackoff(call.findRoute(), rand.Float64())
+	now := call.client.getTime()
+	if cause := call.getEndCause(now); cause != nil {
+		call.fail(cause)
+		return
+	}
+	call.attemptTime = now + backoff
+	if backoff == 0 {
+		call.dispatch()
+	} else {
+		call.client.monitor.delay(call)
+	}
+}
+
+// getEndCause returns why the call may not continue, or nil.
+func (call *call) getEndCause(now time.Duration) error {
+	if err := call.ctx.Err(); err != nil {
+		return err
+	}
+	if call.client.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	if now-call.startTime >= call.client.options.Timeout {
+		if _, hasDeadline := call.ctx.Deadline(); !hasDeadline {
+			return context.DeadlineExceeded
+		}
+	}
+	return nil
+}
+
+// fail ends the call with its last failure. cause is nil if that failure is not retryable.
+func (call *call) fail(cause error) {
+	if call.retry.GetLastFailure() == nil {
+		call.retry.RecordFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not sent"))
+	}
+	call.finish(nil, convertError(call.retry.GetFinalError(call.operation == operationWrite), cause))
+}
+
+func (call *call) finish(response *pb.Response, err error) {
+	call.releaseID()
+	call.client.releasePending(len(call.payload))
+	call.done(response, err)
+}

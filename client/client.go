@@ -1,0 +1,141 @@
+// Package client is the Go client of Tidemark.
+//
+// A Client sends each call to the leader of its shard, batches concurrent calls, and retries
+// through elections and splits. A write applies at most once, however often it is retried.
+// Share one Client among all goroutines of a process.
+//
+// Each operation has a blocking form, and the frequent ones also have an asynchronous form. Both
+// copy their arguments before they return. A callback runs exactly once, on a goroutine of the
+// client, or on the caller's if the call is refused at once. It must not block, and so must not
+// use the blocking forms or Close.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// The defaults of Options.
+const (
+	DefaultTimeout         = 30 * time.Second
+	DefaultMaxPendingCalls = 200_000
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// Options configures a Client. Only Endpoints is required.
+type Options struct {
+	// Endpoints are the host:port addresses of any nodes. The client learns the others from them.
+	Endpoints []string
+	// TLS enables TLS if it is not nil.
+	TLS *tls.Config
+	// Timeout limits a call, with its retries, if the call's context has no deadline.
+	Timeout time.Duration
+	// MaxPendingCalls and MaxPendingBytes limit the unanswered calls and their encoded size.
+	// A call above either limit fails at once with ErrOverloaded.
+	MaxPendingCalls, MaxPendingBytes int
+	// DialOptions are added to those of every gRPC connection.
+	DialOptions []grpc.DialOption
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	options Options
+	id      uint64
+	// origin is the zero of every time.Duration that is a point in time.
+	origin time.Time
+	// lifetime ends with Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	monitor    *monitor
+
+	pendingCalls, pendingBytes atomic.Int64
+
+	sequenceMutex sync.Mutex
+	sequencer     routing.Sequencer
+
+	// routeVersion increases with each change of routes.
+	routeVersion atomic.Uint64
+	// routeMutex guards the fields below.
+	routeMutex  sync.RWMutex
+	clusterID   uint64
+	routes      *routing.Cache
+	connections map[identity.NodeID]*connection
+}
+
+// Dial returns a client once one of options.Endpoints has answered with the cluster's routes.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	if len(options.Endpoints) == 0 {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "Options.Endpoints has 0 addresses, expected at least 1")
+	}
+	if options.Timeout < 0 || options.MaxPendingCalls < 0 || options.MaxPendingBytes < 0 {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"Options has Timeout %v, MaxPendingCalls %d and MaxPendingBytes %d, expected none to be negative",
+			options.Timeout, options.MaxPendingCalls, options.MaxPendingBytes)
+	}
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	options.MaxPendingCalls = cmp.Or(options.MaxPendingCalls, DefaultMaxPendingCalls)
+	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	client := &Client{
+		options:     options,
+		id:          max(rand.Uint64(), 1),
+		origin:      time.Now(),
+		routes:      routing.NewCache(),
+		connections: map[identity.NodeID]*connection{},
+	}
+	client.lifetime, client.cancel = context.WithCancel(context.Background())
+	client.monitor = newMonitor(client)
+	if _, err := client.GetRoutes(ctx); err != nil {
+		client.cancel()
+		return nil, err
+	}
+	client.goroutines.Go(client.monitor.run)
+	return client, nil
+}
+
+// Close fails the unanswered calls with ErrClosed, and returns when the client's goroutines have
+// ended. The error is always nil.
+func (client *Client) Close() error {
+	client.cancel()
+	for _, connection := range client.listConnections() {
+		// A connection starts its goroutine under its mutex, and only before the lifetime ends.
+		connection.close()
+	}
+	client.goroutines.Wait()
+	return nil
+}
+
+// getTime returns the monotonic time since origin.
+func (client *Client) getTime() time.Duration { return time.Since(client.origin) }
+
+// waitForResult runs an asynchronous operation and returns its result.
+func waitForResult[Result any](ctx context.Context, client *Client, start func(done func(Result, error))) (Result, error) {
+	var outcome struct {
+		result Result
+		err    error
+	}
+	finished := make(chan struct{})
+	start(func(result Result, err error) {
+		outcome.result, outcome.err = result, err
+		close(finished)
+	})
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		// The monitor ends the call, because only it can tell whether an attempt was sent.
+		client.monitor.requestSweep()
+		<-finished
+	}
+	return outcome.result, outcome.err
+}

@@ -1,0 +1,327 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+const (
+	// maxMessageBytes ends a RequestBatch, unless its first request is larger.
+	maxMessageBytes = 512 << 10
+	// windowBytes is the HTTP/2 flow control window. A fixed window also turns off gRPC's pings.
+	windowBytes       = 16 << 20
+	socketBufferBytes = 256 << 10
+
+	minReconnectDelay = 25 * time.Millisecond
+	maxReconnectDelay = 500 * time.Millisecond
+)
+
+var errNodeRemoved = errors.New("the node left the cluster or changed its address")
+
+// connection is the stream to one node. It connects on first use, and reconnects until it is closed.
+type connection struct {
+	client  *Client
+	node    identity.NodeID
+	address string
+	// lifetime ends with close or Client.Close.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// wake tells the sender that queue has elements.
+	wake chan struct{}
+	// isDown mirrors downCause != nil.
+	isDown atomic.Bool
+	// waitingSince is when the first request after the last response was queued, or zero.
+	waitingSince atomic.Int64
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	isStarted bool
+	downCause error
+	// channel and endSession are those of the current session, or nil.
+	channel    *grpc.ClientConn
+	endSession context.CancelCauseFunc
+	pending    map[uint64]*call
+	// queue holds the attempts with tags above lastSentTag.
+	queue                []attempt
+	lastTag, lastSentTag uint64
+}
+
+func newConnection(client *Client, node identity.NodeID, address string) *connection {
+	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1), pending: map[uint64]*call{}}
+	connection.lifetime, connection.cancel = context.WithCancel(client.lifetime)
+	return connection
+}
+
+// newChannel returns a gRPC channel that has not connected yet.
+func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
+	transportCredentials := insecure.NewCredentials()
+	if client.options.TLS != nil {
+		transportCredentials = credentials.NewTLS(client.options.TLS)
+	}
+	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes),
+		grpc.WithReadBufferSize(socketBufferBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	}, client.options.DialOptions...)...)
+}
+
+// isUp reports whether the node is known, and its last session did not fail.
+func (connection *connection) isUp() bool { return connection != nil && !connection.isDown.Load() }
+
+// isResponsive reports whether the node is up and has not been silent for stallTimeout.
+func (connection *connection) isResponsive(now time.Duration) bool {
+	return connection.isUp() && connection.getSilence(now) < stallTimeout
+}
+
+// getSilence returns how long the node has owed a response without sending any.
+func (connection *connection) getSilence(now time.Duration) time.Duration {
+	if since := connection.waitingSince.Load(); since != 0 {
+		return now - time.Duration(since)
+	}
+	return 0
+}
+
+// start begins the first session. The caller holds mutex.
+func (connection *connection) start() error {
+	if connection.lifetime.Err() != nil {
+		return errNodeRemoved
+	}
+	if !connection.isStarted {
+		connection.isStarted = true
+		connection.client.goroutines.Go(connection.run)
+	}
+	return connection.downCause
+}
+
+func (connection *connection) close() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.cancel()
+}
+
+// getChannel returns the current session's channel, or nil. It starts the first session.
+func (connection *connection) getChannel() *grpc.ClientConn {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.start() != nil {
+		return nil
+	}
+	return connection.channel
+}
+
+// enqueue takes ownership of call, unless it returns an error.
+func (connection *connection) enqueue(call *call, isDirect bool) error {
+	connection.mutex.Lock()
+	if err := connection.start(); err != nil {
+		connection.mutex.Unlock()
+		return err
+	}
+	connection.lastTag++
+	connection.pending[connection.lastTag] = call
+	connection.queue = append(connection.queue,
+		attempt{tag: connection.lastTag, isDirect: isDirect, id: call.id, cutoff: call.cutoff, payload: call.payload})
+	isFirst := len(connection.queue) == 1
+	connection.mutex.Unlock()
+	if isFirst {
+		signal(connection.wake)
+	}
+	return nil
+}
+
+// withdrawnCall is a call that no longer waits for its attempt's response.
+type withdrawnCall struct {
+	call    *call
+	failure *pb.Error
+}
+
+// withdraw removes the pending calls for which getCause, which runs under mutex, returns an error.
+// An attempt that is still queued is never sent.
+func (connection *connection) withdraw(getCause func(*call) error) []withdrawnCall {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	var withdrawn []withdrawnCall
+	maps.DeleteFunc(connection.pending, func(tag uint64, call *call) bool {
+		cause := getCause(call)
+		if cause != nil {
+			withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, tag <= connection.lastSentTag)})
+		}
+		return cause != nil
+	})
+	if len(withdrawn) > 0 {
+		connection.queue = slices.DeleteFunc(connection.queue, func(queued attempt) bool { return connection.pending[queued.tag] == nil })
+	}
+	return withdrawn
+}
+
+// reset ends the current session, so that a new TCP connection replaces it.
+func (connection *connection) reset(cause error) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.endSession != nil {
+		connection.endSession(cause)
+	}
+}
+
+func (connection *connection) setDownCause(cause error) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.downCause = cause
+	connection.isDown.Store(cause != nil)
+	connection.waitingSince.Store(0)
+}
+
+func (connection *connection) run() {
+	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+		startTime := connection.client.getTime()
+		cause := connection.runSession()
+		connection.setDownCause(cause)
+		for _, withdrawn := range connection.withdraw(func(*call) error { return cause }) {
+			if isDenied(cause) {
+				withdrawn.call.retry.RecordFailure(withdrawn.failure)
+				withdrawn.failure = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%s", withdrawn.failure.Message)
+			}
+			withdrawn.call.handleFailure(withdrawn.failure)
+		}
+		if connection.client.getTime()-startTime > time.Second {
+			delay = minReconnectDelay
+		}
+		select {
+		case <-connection.lifetime.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+// runSession connects, and exchanges batches until the stream fails. It returns the cause.
+func (connection *connection) runSession() error {
+	channel, err := connection.client.newChannel(connection.address)
+	if err != nil {
+		return err
+	}
+	var sender sync.WaitGroup
+	ctx, cancel := context.WithCancelCause(connection.lifetime)
+	defer func() {
+		cancel(nil)
+		sender.Wait()
+		_ = channel.Close() // It fails only if the channel is closed already.
+	}()
+	connection.mutex.Lock()
+	connection.channel, connection.endSession = channel, cancel
+	connection.mutex.Unlock()
+	connection.waitingSince.Store(int64(connection.client.getTime()))
+	stream, err := pb.NewKeyValueClient(channel).Stream(ctx, grpc.ForceCodecV2(streamCodec{}))
+	if err == nil {
+		connection.setDownCause(nil)
+		sender.Go(func() { connection.sendBatches(ctx, stream) })
+		err = connection.receiveBatches(stream)
+	}
+	if cause := context.Cause(ctx); cause != nil {
+		return cause
+	}
+	return err
+}
+
+// sendBatches returns when the stream fails; receiveBatches then gets the error.
+func (connection *connection) sendBatches(ctx context.Context, stream grpc.ClientStream) {
+	var attempts []attempt
+	for {
+		var size int
+		if attempts, size = connection.takeAttempts(attempts[:0]); len(attempts) == 0 {
+			select {
+			case <-connection.wake:
+				continue
+			case <-ctx.Done():
+				return
+			}
+		}
+		pool := mem.DefaultBufferPool()
+		buffer := pool.Get(size)
+		*buffer = (*buffer)[:0]
+		for index := range attempts {
+			*buffer = appendAttempt(*buffer, connection.client.id, &attempts[index])
+		}
+		clear(attempts)
+		if connection.waitingSince.Load() == 0 {
+			connection.waitingSince.Store(int64(connection.client.getTime()))
+		}
+		if stream.SendMsg(mem.NewBuffer(buffer, pool)) != nil {
+			return
+		}
+	}
+}
+
+// takeAttempts moves the attempts of one message from queue to attempts, and returns an upper
+// bound of their encoded size.
+func (connection *connection) takeAttempts(attempts []attempt) (taken []attempt, size int) {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	count := 0
+	for ; count < len(connection.queue); count++ {
+		attemptSize := len(connection.queue[count].payload) + maxAttemptOverheadBytes
+		if count > 0 && size+attemptSize > maxMessageBytes {
+			break
+		}
+		size += attemptSize
+		connection.lastSentTag = connection.queue[count].tag
+	}
+	if count == len(connection.queue) {
+		taken, connection.queue = connection.queue, attempts
+		return taken, size
+	}
+	taken = append(attempts, connection.queue[:count]...)
+	clear(connection.queue[:count])
+	connection.queue = connection.queue[count:]
+	return taken, size
+}
+
+func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
+	var calls []*call
+	for {
+		var batch pb.ResponseBatch
+		if err := stream.RecvMsg(&batch); err != nil {
+			return err
+		}
+		connection.waitingSince.Store(0)
+		connection.mutex.Lock()
+		for _, response := range batch.Responses {
+			calls = append(calls, connection.pending[response.Tag])
+			delete(connection.pending, response.Tag)
+		}
+		connection.mutex.Unlock()
+		for index, call := range calls {
+			if call != nil { // A withdrawn attempt has no call.
+				call.handleResponse(batch.Responses[index])
+			}
+		}
+		clear(calls)
+		calls = calls[:0]
+	}
+}
+
+// signal wakes the receiver of a channel with capacity 1.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

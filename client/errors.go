@@ -1,0 +1,86 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// The kinds of failure, for errors.Is. A write whose error does not match ErrOutcomeUnknown was
+// not applied and never will be.
+var (
+	// ErrOutcomeUnknown means that the write is applied wholly or not at all, possibly later.
+	ErrOutcomeUnknown = errors.New("outcome unknown")
+	// ErrInvalidArgument means that the call breaks a limit.
+	ErrInvalidArgument = errors.New("invalid argument")
+	// ErrPreconditionFailed means that the batch's precondition did not hold.
+	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrBelowGCThreshold means that the read timestamp is older than the retained history.
+	ErrBelowGCThreshold = errors.New("read timestamp below the GC threshold")
+	// ErrUnavailable means that no replica served the call before it ended.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrOverloaded means that a queue of the client or the cluster is full.
+	ErrOverloaded = errors.New("overloaded")
+	// ErrDiskFull means that the shard refuses puts until space is reclaimed.
+	ErrDiskFull = errors.New("disk full")
+	// ErrPermissionDenied means that the caller may not access the keys.
+	ErrPermissionDenied = errors.New("permission denied")
+	// ErrClosed means that Close ended the call.
+	ErrClosed = errors.New("client is closed")
+)
+
+var errorKinds = map[pb.ErrorCode]error{
+	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:     ErrOutcomeUnknown,
+	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:    ErrInvalidArgument,
+	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     ErrInvalidArgument,
+	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
+	pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  ErrBelowGCThreshold,
+	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:         ErrUnavailable,
+	pb.ErrorCode_ERROR_CODE_ABORTED:             ErrUnavailable,
+	pb.ErrorCode_ERROR_CODE_OVERLOADED:          ErrOverloaded,
+	pb.ErrorCode_ERROR_CODE_DISK_FULL:           ErrDiskFull,
+	pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   ErrPermissionDenied,
+}
+
+// Error is the type of every error that a Client returns. It matches its kind in errors.Is, and
+// also context.Canceled, context.DeadlineExceeded or ErrClosed if one of those ended the call.
+type Error struct {
+	Code    pb.ErrorCode
+	Message string
+	// Timestamp is the threshold for ErrBelowGCThreshold. For ErrPreconditionFailed it is the
+	// timestamp of the key's visible version, or zero if the key is absent.
+	Timestamp Timestamp
+	cause     error
+}
+
+// Error returns the message, after the cause that ended the retries.
+func (failure *Error) Error() string {
+	if failure.cause != nil {
+		return fmt.Sprintf("%v: %s", failure.cause, failure.Message)
+	}
+	return failure.Message
+}
+
+// Is reports whether target is the error's kind.
+func (failure *Error) Is(target error) bool { return target == errorKinds[failure.Code] } //nolint:errorlint // Is compares one level.
+
+// Unwrap returns the cause that ended the retries, or nil.
+func (failure *Error) Unwrap() error { return failure.cause }
+
+func newError(code pb.ErrorCode, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func convertError(failure *pb.Error, cause error) *Error {
+	return &Error{Code: failure.Code, Message: failure.Message, Timestamp: Timestamp(failure.Timestamp), cause: cause}
+}
+
+// isDenied reports whether a gRPC error refuses the caller's identity.
+func isDenied(err error) bool {
+	code := status.Code(err)
+	return code == codes.PermissionDenied || code == codes.Unauthenticated
+}

@@ -1,0 +1,243 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+const (
+	// sweepInterval is how often pending calls are checked and the routes of waiting calls polled.
+	sweepInterval = 20 * time.Millisecond
+	// minPassInterval separates two passes of the monitor.
+	minPassInterval = time.Millisecond
+	// stallTimeout is the age at which an attempt makes the client ask other nodes for the leader.
+	// The attempt is repeated only if they name another one, so a slow leader gets no duplicates.
+	stallTimeout = 150 * time.Millisecond
+	// attemptTimeout is the age at which an attempt is repeated regardless. It doubles each time.
+	attemptTimeout = 3 * time.Second
+	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
+	// It exceeds the time for which a node retries a forwarded request.
+	silenceTimeout = 12 * time.Second
+	pollTimeout    = 250 * time.Millisecond
+	// maxPollCount limits the concurrent polls of single routes.
+	maxPollCount = 128
+	// refreshInterval separates requests for all routes; outageRefreshInterval does while no
+	// known node is responsive.
+	refreshInterval       = time.Minute
+	outageRefreshInterval = 500 * time.Millisecond
+)
+
+var (
+	errLeaderChanged  = errors.New("another node leads the shard")
+	errAttemptTimeout = errors.New("the attempt timed out")
+	errCallEnded      = errors.New("the request is still unanswered")
+)
+
+// monitor is the one goroutine that acts on time: backoffs, deadlines, stalled attempts and route
+// refreshes. Calls have no timers of their own.
+type monitor struct {
+	client           *Client
+	wake             chan struct{}
+	isSweepRequested atomic.Bool
+	isRefreshing     atomic.Bool
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// arrived holds the calls delayed since the last pass.
+	arrived []*call
+	// polling holds the shards with a poll in flight.
+	polling   map[identity.ShardID]bool
+	isStopped bool
+
+	// The fields below belong to the monitor's goroutine.
+	delayed      []*call
+	routeVersion uint64
+	// suspectRoutes holds the routes that failed or stalled since the last sweep.
+	suspectRoutes          map[*pb.Route]struct{}
+	sweepTime, refreshTime time.Duration
+}
+
+func newMonitor(client *Client) *monitor {
+	return &monitor{
+		client: client, wake: make(chan struct{}, 1),
+		polling: map[identity.ShardID]bool{}, suspectRoutes: map[*pb.Route]struct{}{},
+	}
+}
+
+// delay dispatches call at its attemptTime, or earlier if its route changes.
+func (monitor *monitor) delay(call *call) {
+	monitor.mutex.Lock()
+	isStopped := monitor.isStopped
+	if !isStopped {
+		monitor.arrived = append(monitor.arrived, call)
+	}
+	monitor.mutex.Unlock()
+	if isStopped {
+		call.fail(ErrClosed)
+	}
+	signal(monitor.wake)
+}
+
+// requestSweep makes the monitor end the calls whose contexts are done.
+func (monitor *monitor) requestSweep() {
+	monitor.isSweepRequested.Store(true)
+	signal(monitor.wake)
+}
+
+func (monitor *monitor) run() {
+	client := monitor.client
+	timer := time.NewTimer(sweepInterval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+		case <-monitor.wake:
+		case <-client.lifetime.Done():
+		}
+		isStopped := client.lifetime.Err() != nil
+		monitor.mutex.Lock()
+		arrived := monitor.arrived
+		monitor.arrived, monitor.isStopped = nil, isStopped
+		monitor.mutex.Unlock()
+
+		now := client.getTime()
+		nextTime := monitor.dispatchDelayed(arrived, now)
+		if isStopped {
+			return
+		}
+		if isDue := now-monitor.sweepTime >= sweepInterval; monitor.isSweepRequested.Swap(false) || isDue {
+			monitor.sweepPending(now)
+			if isDue {
+				monitor.sweepTime = now
+				monitor.pollRoutes(now)
+			}
+		}
+		// A pass visits every waiting call. Resting at least as long bounds its share of a core.
+		time.Sleep(max(minPassInterval, min(client.getTime()-now, sweepInterval)))
+		timer.Reset(min(nextTime, monitor.sweepTime+sweepInterval) - client.getTime())
+	}
+}
+
+// dispatchDelayed dispatches the delayed calls that are due, have ended or have a new route. It
+// returns when the next one is due.
+func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nextTime time.Duration) {
+	version := monitor.client.routeVersion.Load()
+	checkedCount := len(monitor.delayed)
+	if version != monitor.routeVersion {
+		monitor.routeVersion, checkedCount = version, 0
+	}
+	calls := append(monitor.delayed, arrived...)
+	nextTime = now + sweepInterval
+	keptCount := 0
+	for index, call := range calls {
+		isRouteFailure := routing.IsRouteFailure(call.retry.GetLastFailure())
+		hasNewRoute := isRouteFailure && index >= checkedCount && call.findRoute() != call.retry.GetRoute()
+		if hasNewRoute || call.attemptTime <= now || call.getEndCause(now) != nil {
+			call.attemptTime = now
+			call.dispatch()
+			continue
+		}
+		if isRouteFailure {
+			monitor.suspectRoutes[call.retry.GetRoute()] = struct{}{}
+		}
+		nextTime = min(nextTime, call.attemptTime)
+		calls[keptCount] = call
+		keptCount++
+	}
+	monitor.delayed = slices.Delete(calls, keptCount, len(calls))
+	return nextTime
+}
+
+func (monitor *monitor) sweepPending(now time.Duration) {
+	for _, connection := range monitor.client.listConnections() {
+		if silence := connection.getSilence(now); silence > silenceTimeout {
+			connection.reset(fmt.Errorf("silent for %v", silence.Round(time.Second)))
+		}
+		for _, withdrawn := range connection.withdraw(func(call *call) error { return monitor.checkAttempt(call, connection.node, now) }) {
+			withdrawn.call.handleFailure(withdrawn.failure)
+		}
+	}
+}
+
+// checkAttempt returns why call should stop waiting for node, or nil.
+func (monitor *monitor) checkAttempt(call *call, node identity.NodeID, now time.Duration) error {
+	age := now - call.attemptTime
+	switch {
+	case call.getEndCause(now) != nil:
+		return errCallEnded
+	case age < stallTimeout:
+		return nil
+	case age >= attemptTimeout<<call.timeoutCount:
+		call.timeoutCount = min(call.timeoutCount+1, 4)
+		return errAttemptTimeout
+	case call.replicaNode != 0 || call.avoidsLeader:
+		return nil
+	}
+	client := monitor.client
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	route := call.findSegment().Route
+	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != node && client.connections[leader].isResponsive(now) {
+		return errLeaderChanged
+	}
+	monitor.suspectRoutes[route] = struct{}{}
+	return nil
+}
+
+// pollRoutes asks for each suspect route a node other than its leader, and refreshes all routes
+// when that is due.
+func (monitor *monitor) pollRoutes(now time.Duration) {
+	client := monitor.client
+	interval := refreshInterval
+	for route := range monitor.suspectRoutes {
+		client.routeMutex.RLock()
+		connection := client.findResponsiveConnection(route, identity.NodeID(route.GetLeaderNodeId()))
+		client.routeMutex.RUnlock()
+		if connection == nil || route == nil {
+			interval = outageRefreshInterval
+		} else {
+			monitor.pollRoute(route, connection)
+		}
+	}
+	clear(monitor.suspectRoutes)
+	if now-monitor.refreshTime >= interval && monitor.isRefreshing.CompareAndSwap(false, true) {
+		monitor.refreshTime = now
+		client.goroutines.Go(func() {
+			defer monitor.isRefreshing.Store(false)
+			ctx, cancel := context.WithTimeout(client.lifetime, attemptTimeout)
+			defer cancel()
+			_, _ = client.GetRoutes(ctx) // The waiting calls report their own failures.
+		})
+	}
+}
+
+func (monitor *monitor) pollRoute(route *pb.Route, connection *connection) {
+	client, shardID := monitor.client, route.Shard.GetShardID()
+	channel := connection.getChannel()
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	if channel == nil || monitor.polling[shardID] || len(monitor.polling) >= maxPollCount {
+		return
+	}
+	monitor.polling[shardID] = true
+	client.goroutines.Go(func() {
+		ctx, cancel := context.WithTimeout(client.lifetime, pollTimeout)
+		defer cancel()
+		request := &pb.GetRoutesRequest{Span: pb.NewSpan(route.Shard.GetKeySpan())}
+		if response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, request); err == nil {
+			_ = client.installRoutes(response, connection.address) // A node of another cluster is ignored.
+		}
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		delete(monitor.polling, shardID)
+	})
+}

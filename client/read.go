@@ -1,0 +1,153 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"math"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// ReadOptions selects the state that Get reads.
+type ReadOptions struct {
+	// Timestamp makes the read repeatable. If it is zero, the read sees every write acknowledged earlier.
+	Timestamp Timestamp
+	// ReplicaNodeID names the node whose replica serves the read. Zero lets the client choose.
+	ReplicaNodeID uint32
+}
+
+// GetResult is the state of one key.
+type GetResult struct {
+	// Row is zero unless Found is set.
+	Row           Row
+	Found         bool
+	ReadTimestamp Timestamp
+}
+
+// ScanOptions selects the state and the rows that a scan reads.
+type ScanOptions struct {
+	// Timestamp makes the scan repeatable. If it is zero, the scan sees every write acknowledged earlier.
+	Timestamp Timestamp
+	// ReplicaNodeID names the node whose replicas serve the scan. Zero lets the client choose.
+	ReplicaNodeID uint32
+	// Limit is the most rows returned. Zero means every row for Scan, and 1,000 for ScanPage.
+	Limit int
+	// Reverse returns the rows in descending key order.
+	Reverse bool
+}
+
+// Page is one part of a scan. Its slices share a buffer with other responses, so clone a row
+// that is kept for long.
+type Page struct {
+	Rows          []Row
+	ReadTimestamp Timestamp
+	// Remaining is the unread part of the span if HasMore is set. To continue, scan it at
+	// ReadTimestamp. It may turn out to hold no rows.
+	Remaining Span
+	HasMore   bool
+}
+
+// Get reads one key.
+func (client *Client) Get(ctx context.Context, key []byte, options ReadOptions) (GetResult, error) {
+	return waitForResult(ctx, client, func(done func(GetResult, error)) { client.GetAsync(ctx, key, options, done) })
+}
+
+// GetAsync is Get with a callback.
+func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOptions, done func(GetResult, error)) {
+	get := pb.GetRequest{Key: key, ReadTimestamp: uint64(options.Timestamp), ReplicaNodeId: options.ReplicaNodeID}
+	call, err := client.newCall(ctx, &pb.Request{Get: &get}, keyspan.Span{Start: key})
+	if err != nil {
+		done(GetResult{}, err)
+		return
+	}
+	call.done = func(response *pb.Response, err error) {
+		result := GetResult{ReadTimestamp: Timestamp(response.GetGet().GetReadTimestamp())}
+		if row := response.GetGet().GetRow(); row != nil {
+			result.Found = true
+			result.Row = Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Timestamp: Timestamp(row.Timestamp)}
+		}
+		done(result, err)
+	}
+	call.dispatch()
+}
+
+// ScanPage reads the first rows of span. A page ends at options.Limit, at about 1 MiB, or after a
+// second spent on many shards, so a short page can have HasMore set.
+func (client *Client) ScanPage(ctx context.Context, span Span, options ScanOptions) (Page, error) {
+	return waitForResult(ctx, client, func(done func(Page, error)) { client.ScanPageAsync(ctx, span, options, done) })
+}
+
+// ScanPageAsync is ScanPage with a callback.
+func (client *Client) ScanPageAsync(ctx context.Context, span Span, options ScanOptions, done func(Page, error)) {
+	if options.Limit < 0 {
+		done(Page{}, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "Limit is %d, expected at least 0", options.Limit))
+		return
+	}
+	scan := pb.ScanRequest{
+		Span:          span.toProto(),
+		ReadTimestamp: uint64(options.Timestamp),
+		ReplicaNodeId: options.ReplicaNodeID,
+		Limit:         uint32(min(options.Limit, math.MaxInt32)),
+		Reverse:       options.Reverse,
+	}
+	call, err := client.newCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End})
+	if err != nil {
+		done(Page{}, err)
+		return
+	}
+	call.done = func(response *pb.Response, err error) {
+		if err != nil {
+			done(Page{}, err)
+			return
+		}
+		done(decodePage(response.Scan))
+	}
+	call.dispatch()
+}
+
+// Scanner reads a span page by page, all at one timestamp. It is not safe for concurrent use.
+type Scanner struct {
+	ctx     context.Context
+	client  *Client
+	span    Span
+	options ScanOptions
+}
+
+// Scan returns a scanner of span, which refers to the span's slices. Nothing is read before All
+// is iterated. The client's timeout applies to each page.
+func (client *Client) Scan(ctx context.Context, span Span, options ScanOptions) *Scanner {
+	return &Scanner{ctx: ctx, client: client, span: span, options: options}
+}
+
+// All yields the rows in order. An error is yielded last, with a zero Row. The rows share buffers
+// as those of a Page do. Another iteration yields the same rows.
+func (scanner *Scanner) All() iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		span, limit := scanner.span, scanner.options.Limit
+		for {
+			options := scanner.options
+			options.Limit = limit
+			page, err := scanner.client.ScanPage(scanner.ctx, span, options)
+			if err != nil {
+				yield(Row{}, err)
+				return
+			}
+			scanner.options.Timestamp = page.ReadTimestamp
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			if !page.HasMore || (limit > 0 && len(page.Rows) == limit) {
+				return
+			}
+			span, limit = page.Remaining, max(limit-len(page.Rows), 0)
+		}
+	}
+}
+
+// GetReadTimestamp returns the scan's timestamp. For a latest scan it is zero until the first
+// page has arrived.
+func (scanner *Scanner) GetReadTimestamp() Timestamp { return scanner.options.Timestamp }

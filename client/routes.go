@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	// endpointDelay is how long GetRoutes waits for one address before it also tries the next.
+	endpointDelay = 100 * time.Millisecond
+	// maxRouteAddresses limits the addresses that GetRoutes tries, besides Options.Endpoints.
+	maxRouteAddresses = 8
+)
+
+// GetRoutes returns one node's view of all shards and nodes, and updates the client's own view.
+// The client does so by itself when it needs to.
+func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, error) {
+	timeout := client.options.Timeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	type reply struct {
+		response *pb.GetRoutesResponse
+		err      error
+	}
+	addresses := client.listRouteAddresses()
+	replies := make(chan reply, len(addresses))
+	var failures []error
+	for startedCount := 0; len(failures) < len(addresses); {
+		if startedCount < len(addresses) {
+			address := addresses[startedCount]
+			startedCount++
+			go func() {
+				response, err := client.fetchRoutes(ctx, address)
+				replies <- reply{response, err}
+			}()
+		}
+		select {
+		case reply := <-replies:
+			if reply.err == nil {
+				return reply.response, nil
+			}
+			failures = append(failures, reply.err)
+		case <-time.After(endpointDelay):
+		}
+	}
+	failure := newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no endpoint returned routes: %v", errors.Join(failures...))
+	if slices.ContainsFunc(failures, isDenied) {
+		failure.Code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	}
+	failure.cause = ctx.Err()
+	return nil, failure
+}
+
+// listRouteAddresses returns the endpoints and some known nodes, in random order.
+func (client *Client) listRouteAddresses() []string {
+	addresses := slices.Clone(client.options.Endpoints)
+	connections := client.listConnections()
+	for _, connection := range connections[:min(len(connections), maxRouteAddresses)] {
+		if !slices.Contains(addresses, connection.address) {
+			addresses = append(addresses, connection.address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(left, right int) { addresses[left], addresses[right] = addresses[right], addresses[left] })
+	return addresses
+}
+
+func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetRoutesResponse, error) {
+	channel, err := client.newChannel(address)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	defer channel.Close() //nolint:errcheck // It fails only if the channel is closed already.
+	response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
+	if err == nil {
+		err = client.installRoutes(response, address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", address, err)
+	}
+	return response, nil
+}
+
+// installRoutes merges the response that address sent. A known node keeps its address until it is
+// down: a node behind a proxy is reachable only at its endpoint, and the sender's view may be old.
+func (client *Client) installRoutes(response *pb.GetRoutesResponse, address string) error {
+	var removed []*connection
+	defer func() {
+		for _, connection := range removed {
+			connection.close()
+		}
+	}()
+	client.routeMutex.Lock()
+	defer client.routeMutex.Unlock()
+	if client.clusterID != 0 && response.ClusterId != client.clusterID {
+		return fmt.Errorf("node has cluster ID %016x, expected %016x", response.ClusterId, client.clusterID)
+	}
+	client.clusterID = response.ClusterId
+	addresses := map[identity.NodeID]string{}
+	for _, node := range response.Nodes {
+		addresses[identity.NodeID(node.NodeId)] = node.Address
+	}
+	addresses[identity.NodeID(response.NodeId)] = address
+	maps.DeleteFunc(client.connections, func(node identity.NodeID, connection *connection) bool {
+		isRemoved := !connection.isUp() && addresses[node] != connection.address
+		if isRemoved {
+			removed = append(removed, connection)
+		}
+		return isRemoved
+	})
+	for node, address := range addresses {
+		if node != 0 && client.connections[node] == nil {
+			client.connections[node] = newConnection(client, node, address)
+		}
+	}
+	client.mergeRoutes(response.Routes)
+	return nil
+}
+
+// updateRoutes merges the routes that an error carries.
+func (client *Client) updateRoutes(routes []*pb.Route) {
+	if len(routes) == 0 {
+		return
+	}
+	// The cache must not retain the response's buffer.
+	for _, route := range routes {
+		if shard := route.Shard; shard != nil {
+			shard.Start, shard.End = slices.Clone(shard.Start), slices.Clone(shard.End)
+		}
+	}
+	client.routeMutex.Lock()
+	defer client.routeMutex.Unlock()
+	client.mergeRoutes(routes)
+}
+
+// mergeRoutes updates the cache. The caller holds routeMutex for writing.
+func (client *Client) mergeRoutes(routes []*pb.Route) {
+	if client.routes.UpdateAll(routes) {
+		client.routeVersion.Add(1)
+		signal(client.monitor.wake)
+	}
+}
+
+func (client *Client) listConnections() []*connection {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	return slices.Collect(maps.Values(client.connections))
+}
+
+// findResponsiveConnection returns a random responsive node other than excluded, or nil. It
+// prefers the replicas of route. The caller holds routeMutex.
+func (client *Client) findResponsiveConnection(route *pb.Route, excluded identity.NodeID) *connection {
+	now := client.getTime()
+	replicas := route.GetShard().GetReplicas()
+	for _, index := range rand.Perm(len(replicas)) {
+		if node := replicas[index].GetNode(); node != excluded && client.connections[node].isResponsive(now) {
+			return client.connections[node]
+		}
+	}
+	for node, connection := range client.connections {
+		if node != excluded && connection.isResponsive(now) {
+			return connection
+		}
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// WriteResult describes an acknowledged write.
+type WriteResult struct {
+	CommitTimestamp Timestamp
+	// Cutoff is the cutoff of the batch's range deletes, if it has any. It is also set with an
+	// error if it was fixed by then: pass it to SetCutoff to repeat the same delete.
+	Cutoff Timestamp
+	// PurgeID identifies the receipt of the batch's range deletes, if it has any.
+	PurgeID string
+}
+
+// Put stores value under key.
+func (client *Client) Put(ctx context.Context, key, value []byte) (WriteResult, error) {
+	var batch Batch
+	batch.Put(key, value)
+	return client.Write(ctx, &batch)
+}
+
+// Delete removes key.
+func (client *Client) Delete(ctx context.Context, key []byte) (WriteResult, error) {
+	var batch Batch
+	batch.Delete(key)
+	return client.Write(ctx, &batch)
+}
+
+// DeleteRange atomically removes from spans every write acknowledged before the call began.
+// A write survives if and only if its commit timestamp is above the result's cutoff.
+func (client *Client) DeleteRange(ctx context.Context, spans ...Span) (WriteResult, error) {
+	var batch Batch
+	for _, span := range spans {
+		batch.DeleteRange(span)
+	}
+	return client.Write(ctx, &batch)
+}
+
+// Write applies batch atomically, and returns once a majority of each shard has logged it durably.
+func (client *Client) Write(ctx context.Context, batch *Batch) (WriteResult, error) {
+	return waitForResult(ctx, client, func(done func(WriteResult, error)) { client.WriteAsync(ctx, batch, done) })
+}
+
+// WriteAsync is Write with a callback. Concurrent writes commit in any order.
+func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(WriteResult, error)) {
+	write := pb.WriteRequest{
+		Mutations:    batch.mutations,
+		RangeDeletes: batch.rangeDeletes,
+		Cutoff:       uint64(batch.cutoff),
+		Precondition: batch.precondition,
+		Purge:        batch.purge,
+	}
+	if batch.misuse != nil {
+		done(WriteResult{}, convertError(batch.misuse, nil))
+		return
+	}
+	call, err := client.newCall(ctx, &pb.Request{Write: &write}, keyspan.Span{Start: write.GetHomeKey()})
+	if err != nil {
+		done(WriteResult{}, err)
+		return
+	}
+	call.cutoff = batch.cutoff
+	call.done = func(response *pb.Response, err error) {
+		if err != nil {
+			done(WriteResult{Cutoff: call.cutoff}, err)
+			return
+		}
+		result := response.Write
+		done(WriteResult{CommitTimestamp: Timestamp(result.CommitTimestamp), Cutoff: Timestamp(result.Cutoff), PurgeID: strings.Clone(result.PurgeId)}, nil)
+	}
+	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
+		call.startWrite()
+		return
+	}
+	client.requestTimestamp(ctx, batch.rangeDeletes, func(cutoff Timestamp, err error) {
+		if err != nil {
+			call.finish(nil, err)
+			return
+		}
+		call.cutoff = cutoff
+		call.startWrite()
+	})
+}
+
+// GetTimestamp returns a cutoff at or above every write acknowledged in spans. It needs a majority
+// of each shard's replicas, but no leader.
+func (client *Client) GetTimestamp(ctx context.Context, spans ...Span) (Timestamp, error) {
+	converted := make([]*pb.Span, len(spans))
+	for index, span := range spans {
+		converted[index] = span.toProto()
+	}
+	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, converted, done) })
+}
+
+// requestTimestamp asks two nodes and takes the first timestamp. Waiting for one paused node
+// would raise the cutoff above the writes that are sent in the meantime.
+func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, done func(Timestamp, error)) {
+	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}}
+	var first keyspan.Span
+	if len(spans) > 0 {
+		first.Start = spans[0].Start
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var isDone atomic.Bool
+	finish := func(response *pb.Response, err error) {
+		if isDone.CompareAndSwap(false, true) {
+			cancel()
+			done(Timestamp(response.GetGetTimestamp().GetTimestamp()), err)
+		}
+	}
+	primary, err := client.newCall(ctx, request, first)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	secondary, err := client.newCall(ctx, request, first)
+	primary.done = finish
+	primary.dispatch()
+	if err == nil {
+		secondary.avoidsLeader = true
+		secondary.done = func(response *pb.Response, err error) {
+			if err == nil {
+				finish(response, nil)
+			}
+		}
+		secondary.dispatch()
+	}
+}
