@@ -2,53 +2,61 @@ package tombstone
 
 import (
 	"bytes"
-	"sort"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// Cursor evaluates the rule for one read timestamp. It moves in either direction and does not
-// allocate. It is not safe for concurrent use.
+// Cursor evaluates the rule for one read timestamp. It moves in either direction, in constant time
+// to a nearby key, and does not allocate. It is not safe for concurrent use.
 type Cursor struct {
-	index *Index
-	// observedCount is the number of tombstones that the read observes.
-	observedCount int
-	isPositioned  bool
-	interval      keyspan.Span
-	cutoff        hlc.Timestamp
+	readTimestamp hlc.Timestamp
+	// maxCutoff bounds every result of Seek.
+	maxCutoff    hlc.Timestamp
+	cutoff       hlc.Timestamp
+	interval     keyspan.Span
+	isPositioned bool
+	levelCount   int
+	levels       [maxLevelCount]levelCursor
+}
+
+// levelCursor holds one level's cutoff for the leaves [startLeaf, endLeaf), which are in one node.
+type levelCursor struct {
+	level              *level
+	startLeaf, endLeaf int
+	// inherited is the cutoff that higher tiers give to that node.
+	inherited, cutoff hlc.Timestamp
 }
 
 // NewCursor returns a cursor over the tombstones with Commit <= readTimestamp.
-func (index *Index) NewCursor(readTimestamp hlc.Timestamp) Cursor {
-	return Cursor{index: index, observedCount: index.countObserved(readTimestamp)}
+func (index *Index) NewCursor(readTimestamp hlc.Timestamp) (cursor Cursor) {
+	cursor.readTimestamp = readTimestamp
+	for _, level := range index.getLevels() {
+		if level != nil && level.records[0].commit <= readTimestamp {
+			cursor.levels[cursor.levelCount].level = level
+			cursor.levelCount++
+			cursor.maxCutoff = max(cursor.maxCutoff, level.tree.maxCutoff)
+		}
+	}
+	return cursor
+}
+
+// IsHidden reports whether the rule hides the version of key with the given timestamp. It does not
+// move the cursor if the version is newer than every cutoff.
+func (cursor *Cursor) IsHidden(key []byte, version hlc.Timestamp) bool {
+	return CoversVersion(cursor.maxCutoff, version) && CoversVersion(cursor.Seek(key), version)
 }
 
 // Seek returns the highest cutoff over key, or zero. It does not retain key.
 func (cursor *Cursor) Seek(key []byte) hlc.Timestamp {
-	if cursor.observedCount == 0 || cursor.isPositioned && cursor.interval.ContainsKey(key) {
-		return cursor.cutoff
-	}
-	index := cursor.index
-	cursor.isPositioned, cursor.interval, cursor.cutoff = true, keyspan.Span{}, 0
-	for count := cursor.observedCount; count > 0; count &= count - 1 {
-		envelope := &index.getEntry(count - 1).envelope
-		if envelope.maxCutoff <= cursor.cutoff {
-			continue
-		}
-		steps := envelope.steps
-		next := sort.Search(len(steps), func(position int) bool {
-			return bytes.Compare(index.getBound(steps[position].bound), key) > 0
-		})
-		var interval keyspan.Span
-		if next > 0 {
-			interval.Start = index.getBound(steps[next-1].bound)
-			cursor.cutoff = max(cursor.cutoff, index.getCutoff(steps[next-1].owner))
-		}
-		if next < len(steps) {
-			interval.End = index.getBound(steps[next].bound)
-		}
-		cursor.interval = cursor.interval.Intersect(interval)
+	switch {
+	case cursor.levelCount == 0:
+	case !cursor.isPositioned:
+		cursor.moveTo(key, 0)
+	case !cursor.interval.EndsAfter(key):
+		cursor.moveTo(key, 1)
+	case bytes.Compare(key, cursor.interval.Start) < 0:
+		cursor.moveTo(key, -1)
 	}
 	return cursor.cutoff
 }
@@ -56,3 +64,64 @@ func (cursor *Cursor) Seek(key []byte) hlc.Timestamp {
 // GetInterval returns a span around the key of the last Seek in which the cutoff is constant.
 // It need not be the widest such span.
 func (cursor *Cursor) GetInterval() keyspan.Span { return cursor.interval }
+
+// moveTo moves to a key above (direction 1) or below (-1) the interval, or to the first key (0).
+func (cursor *Cursor) moveTo(key []byte, direction int) {
+	cursor.isPositioned, cursor.cutoff = true, 0
+	var start, end []byte
+	for position := range cursor.levelCount {
+		current := &cursor.levels[position]
+		if current.level.tree.maxCutoff <= cursor.cutoff {
+			current.endLeaf = 0 // The level cannot raise the cutoff, and loses its position.
+			continue
+		}
+		current.moveTo(key, direction, cursor.readTimestamp)
+		cursor.cutoff = max(cursor.cutoff, current.cutoff)
+		if bound := current.level.getBound(current.startLeaf); start == nil || bytes.Compare(bound, start) > 0 {
+			start = bound
+		}
+		if bound := current.level.getBound(current.endLeaf); end == nil || bound != nil && bytes.Compare(bound, end) < 0 {
+			end = bound
+		}
+	}
+	cursor.interval = keyspan.Span{Start: start, End: end}
+}
+
+func (cursor *levelCursor) moveTo(key []byte, direction int, readTimestamp hlc.Timestamp) {
+	level := cursor.level
+	// The key's leaf is in [low, high). From a known position, the search doubles its step.
+	low, high := 0, level.getLeafCount()
+	switch {
+	case cursor.endLeaf == 0:
+		low, high = level.narrowSearch(key)
+	case direction > 0:
+		low = cursor.endLeaf - 1
+		step := 1
+		for ; low+step < high && bytes.Compare(level.getBound(low+step), key) <= 0; step = max(1, low-cursor.endLeaf+1) {
+			low += step
+		}
+		high = min(high, low+step)
+	default:
+		high = cursor.startLeaf + 1
+		step := 1
+		for ; high-step > 0 && bytes.Compare(level.getBound(high-step), key) > 0; step = max(1, cursor.startLeaf-high+1) {
+			high -= step
+		}
+		low = max(0, high-step)
+	}
+	leaf := level.findLeaf(key, low, high)
+	if cursor.startLeaf <= leaf && leaf < cursor.endLeaf {
+		return
+	}
+	if cursor.endLeaf == 0 || leaf/fanout != cursor.startLeaf/fanout {
+		cursor.inherited = level.tree.findInheritedCutoff(leaf, readTimestamp)
+	}
+	node := &level.tree.tiers[0][leaf/fanout]
+	if node.maxCutoff <= cursor.inherited {
+		cursor.startLeaf = leaf / fanout * fanout
+		cursor.endLeaf, cursor.cutoff = min(cursor.startLeaf+fanout, level.getLeafCount()), cursor.inherited
+		return
+	}
+	cursor.startLeaf, cursor.endLeaf = leaf, leaf+1
+	cursor.cutoff = node.raiseCutoff(cursor.inherited, uint8(leaf%fanout), readTimestamp)
+}
