@@ -24,6 +24,7 @@ const (
 type GetNodeStatusRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	IncludeReplicas bool                   `protobuf:"varint,1,opt,name=include_replicas,json=includeReplicas,proto3" json:"include_replicas,omitempty"`
+	OmitCounters    bool                   `protobuf:"varint,2,opt,name=omit_counters,json=omitCounters,proto3" json:"omit_counters,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -65,6 +66,13 @@ func (x *GetNodeStatusRequest) GetIncludeReplicas() bool {
 	return false
 }
 
+func (x *GetNodeStatusRequest) GetOmitCounters() bool {
+	if x != nil {
+		return x.OmitCounters
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodeId    uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -83,8 +91,8 @@ type NodeStatus struct {
 	ResidentBytes  uint64 `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	// Every replica is verified, and the node is not shutting down.
 	IsReady bool `protobuf:"varint,12,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
-	// False while the node drains, its disk stalls or its clock is wrong.
-	CanLead bool `protobuf:"varint,13,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	// Why the node leads no shard: it drains, its disk stalls or its clock is wrong. Normally empty.
+	LeadRestriction string `protobuf:"bytes,13,opt,name=lead_restriction,json=leadRestriction,proto3" json:"lead_restriction,omitempty"`
 	// These counts exclude the directory shard.
 	ReplicaCount       uint32 `protobuf:"varint,14,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount        uint32 `protobuf:"varint,15,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
@@ -212,11 +220,11 @@ func (x *NodeStatus) GetIsReady() bool {
 	return false
 }
 
-func (x *NodeStatus) GetCanLead() bool {
+func (x *NodeStatus) GetLeadRestriction() string {
 	if x != nil {
-		return x.CanLead
+		return x.LeadRestriction
 	}
-	return false
+	return ""
 }
 
 func (x *NodeStatus) GetReplicaCount() uint32 {
@@ -430,8 +438,10 @@ type ClusterStatus struct {
 	Directory                 *ShardStatus   `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	Nodes                     []*NodeStatus  `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards                    []*ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The node that collected the status. During a partition, other nodes see it differently.
+	NodeId        uint32 `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -525,6 +535,13 @@ func (x *ClusterStatus) GetShards() []*ShardStatus {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type ShardStatus struct {
@@ -1165,9 +1182,10 @@ var File_api_tidemarkpb_admin_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"A\n" +
+	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
-	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\"\x8e\x06\n" +
+	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\x9e\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1184,8 +1202,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\n" +
 	" \x01(\x04R\x0ecpuNanoseconds\x12%\n" +
 	"\x0eresident_bytes\x18\v \x01(\x04R\rresidentBytes\x12\x19\n" +
-	"\bis_ready\x18\f \x01(\bR\aisReady\x12\x19\n" +
-	"\bcan_lead\x18\r \x01(\bR\acanLead\x12#\n" +
+	"\bis_ready\x18\f \x01(\bR\aisReady\x12)\n" +
+	"\x10lead_restriction\x18\r \x01(\tR\x0fleadRestriction\x12#\n" +
 	"\rreplica_count\x18\x0e \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x0f \x01(\rR\vleaderCount\x12!\n" +
 	"\fstored_bytes\x18\x10 \x01(\x04R\vstoredBytes\x12(\n" +
@@ -1208,7 +1226,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\rrequest_count\x18\a \x01(\x04R\frequestCount\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xbc\x03\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd5\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1220,7 +1238,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1cunder_replicated_shard_count\x18\x06 \x01(\rR\x19underReplicatedShardCount\x126\n" +
 	"\tdirectory\x18\a \x01(\v2\x18.tidemark.v1.ShardStatusR\tdirectory\x12-\n" +
 	"\x05nodes\x18\b \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
-	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\"\xfd\x02\n" +
+	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x17\n" +
+	"\anode_id\x18\n" +
+	" \x01(\rR\x06nodeId\"\xfd\x02\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +

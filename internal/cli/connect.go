@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"crypto/tls"
 
 	"google.golang.org/grpc"
@@ -8,10 +9,23 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/resolver"
 	"google.golang.org/grpc/resolver/manual"
+
+	"github.com/wilvane/tidemark/client"
 )
 
 // maxAdminResponseBytes fits the status of the largest cluster.
 const maxAdminResponseBytes = 1 << 30
+
+// dialClient returns a client of the cluster at --endpoints. It is closed when the command ends.
+func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := app.newRequestContext(ctx)
+	defer cancel()
+	cluster, err := client.Dial(ctx, client.Options{Endpoints: app.endpoints, TLS: app.tlsConfig, Timeout: app.timeout})
+	if err == nil {
+		app.cleanups = append(app.cleanups, func() { _ = cluster.Close() })
+	}
+	return cluster, err
+}
 
 // connect returns a gRPC connection to one of --endpoints that answers, for the administration
 // services. It is closed when the command ends.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
 )
 
 // The exit codes, as documented in docs/cli.md.
@@ -70,6 +71,8 @@ func getExitCode(err error) int {
 	if exit, found := errors.AsType[exitError](err); found {
 		code = exit.code
 	} else if failure, found := errors.AsType[*pb.Error](err); found {
+		code = exitCodeByErrorCode[failure.Code]
+	} else if failure, found := errors.AsType[*client.Error](err); found {
 		code = exitCodeByErrorCode[failure.Code]
 	} else if errors.Is(err, context.DeadlineExceeded) {
 		code = exitUnavailable

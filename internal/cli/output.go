@@ -30,7 +30,7 @@ func (app *app) printResult(result any, printText func(writer io.Writer)) error 
 	if app.isJSON() {
 		return app.printJSON(result)
 	}
-	writer := tabwriter.NewWriter(app.stdout, 0, 0, 2, ' ', 0)
+	writer := newTableWriter(app.stdout)
 	printText(writer)
 	return writer.Flush()
 }
@@ -129,4 +129,8 @@ func formatCount[T ~int | ~uint32 | ~uint64](count T, noun string) string {
 		noun += "s"
 	}
 	return humanize.Comma(int64(count)) + " " + noun
+}
+
+func newTableWriter(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 }

@@ -13,10 +13,15 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/wilvane/tidemark/internal/server"
 )
 
 // defaultAddress is where a node listens, and where a command connects, unless told otherwise.
-const defaultAddress = "127.0.0.1:7420"
+const (
+	defaultAddress = "127.0.0.1:7420"
+	defaultPort    = 7420
+)
 
 // The groups under which the help lists top-level commands.
 const (
@@ -29,6 +34,7 @@ const (
 type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
+	hooks          server.Hooks
 
 	endpoints    []string
 	outputFormat string
@@ -62,11 +68,16 @@ func registerDebugCommand(newCommand commandFactory) {
 // Run executes a command line and returns the exit code. The first SIGINT or SIGTERM cancels the
 // command's context, and the second ends the process.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	return RunWithHooks(server.Hooks{}, arguments, stdin, stdout, stderr)
+}
+
+// RunWithHooks is Run for a binary that injects faults into the node that "start" runs.
+func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	app := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	app := &app{stdin: stdin, stdout: stdout, stderr: stderr, hooks: hooks}
 	defer func() {
 		for index := len(app.cleanups) - 1; index >= 0; index-- {
 			app.cleanups[index]()

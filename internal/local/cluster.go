@@ -57,7 +57,7 @@ type Options struct {
 	Command []string
 	// ConfigureProcess, if set, may change a node's command line and environment before each start.
 	ConfigureProcess func(node *Node, process *Process)
-	// IsDetached lets the nodes outlive this process. Otherwise, on Linux, they end with it.
+	// IsDetached lets the nodes outlive this process. Otherwise they end with it.
 	IsDetached bool
 }
 
@@ -305,11 +305,10 @@ func (cluster *Cluster) describeProcess(node *Node) (*Process, error) {
 	const minMemoryBytes, minCoreCount = 64 << 20, 2
 	memoryBytes := cluster.state.MemoryBytes
 	if memoryBytes == 0 {
-		machineBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-		if err != nil {
-			return nil, fmt.Errorf("read the machine's memory size: %w", err)
+		var err error
+		if memoryBytes, err = GetDefaultMemoryBytes(); err != nil {
+			return nil, err
 		}
-		memoryBytes = int64(machineBytes / 2)
 	}
 	nodeCount := len(cluster.Nodes)
 	process := &Process{
@@ -330,4 +329,13 @@ func (cluster *Cluster) describeProcess(node *Node) (*Process, error) {
 		cluster.options.ConfigureProcess(node, process)
 	}
 	return process, nil
+}
+
+// GetDefaultMemoryBytes returns half of the memory of the container, or else of the machine.
+func GetDefaultMemoryBytes() (int64, error) {
+	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return 0, fmt.Errorf("read the machine's memory size for --memory: %w", err)
+	}
+	return int64(totalBytes / 2), nil
 }

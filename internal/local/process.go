@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -50,7 +51,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cluster.StartNodes(ctx, cluster.Nodes...); err != nil {
+	if err = cluster.StartNodes(ctx, cluster.Nodes...); err == nil {
+		err = cluster.WaitUntilAvailable(ctx)
+	}
+	if err != nil {
 		for _, node := range cluster.Nodes {
 			if node.child.isRunning() {
 				err = errors.Join(err, node.Kill())
@@ -87,7 +91,11 @@ func (cluster *Cluster) StartProcess(node *Node) error {
 	defer logFile.Close()
 	command := exec.Command(process.Arguments[0], process.Arguments[1:]...)
 	command.Env, command.Stdout, command.Stderr = process.Environment, logFile, logFile
-	command.SysProcAttr = getProcessAttributes(cluster.options.IsDetached)
+	// In a session of its own, the node does not receive the terminal's signals.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if !cluster.options.IsDetached {
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
 	started, startError := &child{exited: make(chan struct{})}, make(chan error)
 	go func() {
 		// The parent-death signal follows the thread that started the process.
@@ -144,7 +152,7 @@ func (node *Node) waitUntilReady(ctx context.Context) (identity.NodeID, error) {
 			return 0, err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, 5*time.Second)
-		status, err := pb.NewAdminClient(connection).GetNodeStatus(attemptContext, &pb.GetNodeStatusRequest{})
+		status, err := pb.NewAdminClient(connection).GetNodeStatus(attemptContext, &pb.GetNodeStatusRequest{OmitCounters: true})
 		cancel()
 		if status.GetIsReady() {
 			return identity.NodeID(status.NodeId), nil
@@ -155,6 +163,34 @@ func (node *Node) waitUntilReady(ctx context.Context) (identity.NodeID, error) {
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
 			return 0, fmt.Errorf("the node at %s is not ready: %s (see %s): %w", node.Address, reason, node.LogPath, err)
+		}
+	}
+}
+
+// WaitUntilAvailable waits until the directory and every shard have a leader, as seen from the
+// first running node.
+func (cluster *Cluster) WaitUntilAvailable(ctx context.Context) error {
+	index := slices.IndexFunc(cluster.Nodes, func(node *Node) bool {
+		processID, _ := node.GetProcessID()
+		return processID != 0
+	})
+	connection, err := cluster.Nodes[max(index, 0)].Dial()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	reason := "it has not answered"
+	for {
+		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		if status.GetIsAvailable() && status.Directory.IsAvailable {
+			return nil
+		} else if err == nil {
+			reason = fmt.Sprintf("%d of %d shards cannot serve, and the directory reports %q", status.UnavailableShardCount, status.ShardCount, status.Directory.Explanation)
+		} else if ctx.Err() == nil {
+			reason = err.Error()
+		}
+		if err := sleep(ctx, pollInterval+time.Duration(len(cluster.Nodes))*time.Millisecond); err != nil {
+			return fmt.Errorf("the cluster is unavailable: %s: %w", reason, err)
 		}
 	}
 }

@@ -1,0 +1,34 @@
+package tidemarkpb
+
+import (
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+var statusCodes = map[ErrorCode]codes.Code{
+	ErrorCode_ERROR_CODE_INVALID_ARGUMENT:    codes.InvalidArgument,
+	ErrorCode_ERROR_CODE_NOT_LEADER:          codes.Unavailable,
+	ErrorCode_ERROR_CODE_WRONG_SHARD:         codes.Unavailable,
+	ErrorCode_ERROR_CODE_UNAVAILABLE:         codes.Unavailable,
+	ErrorCode_ERROR_CODE_OVERLOADED:          codes.ResourceExhausted,
+	ErrorCode_ERROR_CODE_DISK_FULL:           codes.ResourceExhausted,
+	ErrorCode_ERROR_CODE_PRECONDITION_FAILED: codes.FailedPrecondition,
+	ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  codes.OutOfRange,
+	ErrorCode_ERROR_CODE_ABORTED:             codes.Aborted,
+	ErrorCode_ERROR_CODE_CONFLICT:            codes.Aborted,
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED:   codes.PermissionDenied,
+}
+
+// GRPCStatus is the status of a call that fails with this error, which is in its details. An
+// unknown outcome has the code Unknown, so that no generic retry policy repeats the write.
+func (failure *Error) GRPCStatus() *status.Status {
+	code, found := statusCodes[failure.GetCode()]
+	if !found {
+		code = codes.Unknown
+	}
+	plain := status.New(code, failure.GetMessage())
+	if detailed, err := plain.WithDetails(failure); err == nil {
+		return detailed
+	}
+	return plain
+}

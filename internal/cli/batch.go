@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+func init() { registerCommand(groupData, newBatchCommand) }
+
+func newBatchCommand(app *app) *cobra.Command {
+	var cutoff timestampFlag
+	var purgeName string
+	var allowsLarge bool
+	command := &cobra.Command{
+		Use:   "batch FILE",
+		Short: "Apply a file of operations as one atomic write",
+		Long: `Apply a file of operations as one atomic write. FILE is JSON Lines, or - for standard input:
+
+  {"op": "put", "key": "a/1", "value": "hello"}
+  {"op": "delete", "key": "a/2"}
+  {"op": "delete_range", "start": "b/", "end": "c/"}
+  {"op": "delete_range", "prefix": "d/"}
+
+The batch's puts survive its own range deletes.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			input, err := app.openInput(arguments[0])
+			if err != nil {
+				return err
+			}
+			batch, err := app.readBatch(input)
+			if err != nil {
+				return newInputError("%s: %w", arguments[0], err)
+			}
+			batch.SetCutoff(client.Timestamp(cutoff))
+			if purgeName != "" {
+				batch.SetPurgeName(purgeName)
+			}
+			if allowsLarge {
+				batch.AllowLargePurge()
+			}
+			return app.writeBatch(command.Context(), batch)
+		},
+	}
+	command.Flags().Var(&cutoff, "cutoff", "range deletes remove the versions at or below this timestamp (default: now)")
+	command.Flags().StringVar(&purgeName, "name", "", "name the range deletes, so that a repeated batch has no effect")
+	command.Flags().BoolVar(&allowsLarge, "allow-large", false, "permit range deletes above the cluster's purge limits")
+	return command
+}
+
+// openInput opens path, or standard input for "-". A file is closed when the command ends.
+func (app *app) openInput(path string) (io.Reader, error) {
+	if path == "-" {
+		return app.stdin, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, newInputError("%w", err)
+	}
+	app.cleanups = append(app.cleanups, func() { _ = file.Close() })
+	return file, nil
+}
+
+// readLines calls visit for each line of a text file that is not blank, without its line ending.
+// It adds the line number to an error.
+func readLines(reader io.Reader, visit func(line []byte) error) error {
+	// A JSON escape takes six bytes for one.
+	const maxLineBytes = 6*(pb.MaxKeyBytes+pb.MaxValueBytes) + 1024
+	scanner := bufio.NewScanner(decodeText(reader))
+	scanner.Buffer(nil, maxLineBytes)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		if len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+			continue
+		}
+		if err := visit(scanner.Bytes()); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("line %d is above the limit of %d bytes", lineNumber, maxLineBytes)
+	}
+	return scanner.Err()
+}
+
+// decodeJSONLine refuses unknown and repeated fields, and text that is not UTF-8.
+func decodeJSONLine(line []byte, record any) error {
+	return json.Unmarshal(line, record, json.RejectUnknownMembers(true))
+}
+
+// decodeData reverses encodeData for the JSON fields name and name_hex, of which one is required.
+func (app *app) decodeData(name string, text, exactHex *string) ([]byte, error) {
+	switch {
+	case exactHex != nil:
+		data, err := hex.DecodeString(*exactHex)
+		if err != nil {
+			return nil, fmt.Errorf("%s_hex is not hexadecimal: %w", name, err)
+		}
+		return data, nil
+	case text == nil:
+		return nil, fmt.Errorf("the field %q is missing", name)
+	}
+	return app.parseData(name, *text)
+}
+
+// batchLine is one operation of a batch file.
+type batchLine struct {
+	Operation      string  `json:"op"`
+	Key            *string `json:"key"`
+	KeyHex         *string `json:"key_hex"`
+	Value          *string `json:"value"`
+	ValueHex       *string `json:"value_hex"`
+	Prefix         *string `json:"prefix"`
+	Start          string  `json:"start"`
+	End            string  `json:"end"`
+	UnboundedStart bool    `json:"unbounded_start"`
+	UnboundedEnd   bool    `json:"unbounded_end"`
+}
+
+func (line *batchLine) hasBounds() bool {
+	return line.Start != "" || line.End != "" || line.UnboundedStart || line.UnboundedEnd
+}
+
+func (app *app) readBatch(reader io.Reader) (*client.Batch, error) {
+	var batch client.Batch
+	var batchBytes int
+	err := readLines(reader, func(text []byte) error {
+		var line batchLine
+		if err := decodeJSONLine(text, &line); err != nil {
+			return err
+		}
+		operation, err := app.parseBatchLine(&line)
+		if err != nil {
+			return err
+		}
+		if failure := operation.Validate(); failure != nil {
+			return failure
+		}
+		if batchBytes += operation.GetBatchBytes(); batchBytes > pb.MaxBatchBytes {
+			return fmt.Errorf("the batch reaches %d bytes, above the limit of %d; 'tidemark import' loads larger files", batchBytes, pb.MaxBatchBytes)
+		}
+		if len(operation.RangeDeletes) > 0 {
+			batch.DeleteRange(toClientSpan(operation.RangeDeletes[0].GetKeySpan()))
+		} else if mutation := operation.Mutations[0]; mutation.Delete {
+			batch.Delete(mutation.Key)
+		} else {
+			batch.Put(mutation.Key, mutation.Value)
+		}
+		return nil
+	})
+	if err == nil && batchBytes == 0 {
+		err = errors.New("the file has no operations")
+	}
+	return &batch, err
+}
+
+// parseBatchLine returns the line as a write with one operation, which is not validated yet.
+func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
+	hasValue := line.Value != nil || line.ValueHex != nil
+	switch line.Operation {
+	case "put", "delete":
+		mutation := &pb.Mutation{Delete: line.Operation == "delete"}
+		if line.hasBounds() || line.Prefix != nil || (mutation.Delete && hasValue) {
+			return nil, fmt.Errorf("op %q has a field that belongs to another op", line.Operation)
+		}
+		var err error
+		if mutation.Key, err = app.decodeData("key", line.Key, line.KeyHex); err == nil && !mutation.Delete {
+			mutation.Value, err = app.decodeData("value", line.Value, line.ValueHex)
+		}
+		return &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}, err
+	case "delete_range":
+		if hasValue || line.Key != nil || line.KeyHex != nil || (line.Prefix != nil) == line.hasBounds() {
+			return nil, errors.New(`op "delete_range" takes either start and end, or prefix, and no other field`)
+		}
+		span, err := app.parseBatchSpan(line)
+		return &pb.WriteRequest{RangeDeletes: []*pb.Span{span}}, err
+	}
+	return nil, fmt.Errorf("op is %q, expected put, delete or delete_range", line.Operation)
+}
+
+func (app *app) parseBatchSpan(line *batchLine) (*pb.Span, error) {
+	if line.Prefix != nil {
+		if *line.Prefix == "" {
+			return nil, errors.New("prefix is empty")
+		}
+		prefix, err := app.parseData("prefix", *line.Prefix)
+		return pb.NewSpan(keyspan.FromPrefix(prefix)), err
+	}
+	start, startError := app.parseData("start", line.Start)
+	end, endError := app.parseData("end", line.End)
+	return &pb.Span{Start: start, End: end, UnboundedStart: line.UnboundedStart, UnboundedEnd: line.UnboundedEnd}, errors.Join(startError, endError)
+}

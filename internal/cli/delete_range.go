@@ -1,0 +1,165 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+func init() { registerCommand(groupData, newDeleteRangeCommand) }
+
+type deleteRangeFlags struct {
+	spans                              spanFlags
+	cutoff                             timestampFlag
+	writtenBefore                      durationFlag
+	name                               string
+	isDryRun, isConfirmed, allowsLarge bool
+}
+
+func newDeleteRangeCommand(app *app) *cobra.Command {
+	var flags deleteRangeFlags
+	command := &cobra.Command{
+		Use:   "delete-range SPAN...",
+		Short: "Remove the rows of one or more spans that were written at or before a cutoff",
+		Long: "Remove the rows of one or more spans that were written at or before a cutoff, atomically.\n" +
+			"The cutoff is fixed when the command starts: rows written after it survive.\n\n" + spanHelp,
+		Example: "  tidemark delete-range --prefix acme/general/ --dry-run\n  tidemark delete-range --tuple 12 --written-before 90d --yes",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("written-before") && (flags.cutoff != 0 || flags.writtenBefore == 0) {
+				return newInputError("--written-before needs a positive duration, and cannot be combined with --cutoff")
+			}
+			if command.Flags().Changed("name") && flags.name == "" {
+				return newInputError("--name is empty")
+			}
+			return app.deleteRange(command.Context(), &flags)
+		},
+	}
+	flags.spans.addTo(command)
+	set := command.Flags()
+	set.Var(&flags.cutoff, "cutoff", "remove the versions at or below this timestamp (default: now)")
+	set.Var(&flags.writtenBefore, "written-before", "remove the rows last written at least this long ago, such as 90d")
+	set.StringVar(&flags.name, "name", "", "name the purge, so that running it again has no effect")
+	set.BoolVar(&flags.isDryRun, "dry-run", false, "show what would be removed, and change nothing")
+	set.BoolVar(&flags.isConfirmed, "yes", false, "do not ask for confirmation")
+	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge above the cluster's size and shard count limits")
+	return command
+}
+
+func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error {
+	spans, err := flags.spans.getSpans(app)
+	if err != nil {
+		return err
+	}
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return err
+	}
+	var batch client.Batch
+	clientSpans := make([]client.Span, len(spans))
+	for index, span := range spans {
+		clientSpans[index] = toClientSpan(span)
+		batch.DeleteRange(clientSpans[index])
+	}
+	cutoff := client.Timestamp(flags.cutoff)
+	if cutoff == 0 {
+		if cutoff, err = cluster.GetTimestamp(ctx, clientSpans...); err != nil {
+			return err
+		}
+		cutoff = cutoff.Add(-time.Duration(flags.writtenBefore))
+	}
+	if flags.isDryRun || !flags.isConfirmed {
+		preview, err := app.previewPurge(ctx, cluster, spans, cutoff)
+		if err != nil {
+			return err
+		}
+		if flags.isDryRun {
+			return app.printResult(preview, preview.print)
+		}
+		table := newTableWriter(app.stderr)
+		preview.print(table)
+		_ = table.Flush()
+		if err := app.confirmAction("Remove these rows?"); err != nil {
+			return err
+		}
+	}
+	batch.SetCutoff(cutoff)
+	if flags.name != "" {
+		batch.SetPurgeName(flags.name)
+	}
+	if flags.allowsLarge {
+		batch.AllowLargePurge()
+	}
+	return app.writeBatch(ctx, &batch)
+}
+
+// purgePreview describes the visible rows that a range delete would remove.
+type purgePreview struct {
+	Spans     []string         `json:"spans"`
+	Cutoff    client.Timestamp `json:"cutoff,string"`
+	RowCount  uint64           `json:"row_count"`
+	ByteCount uint64           `json:"byte_count"`
+	FirstKey  string           `json:"first_key"`
+	LastKey   string           `json:"last_key"`
+}
+
+func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp) (*purgePreview, error) {
+	preview := &purgePreview{Cutoff: cutoff}
+	for _, span := range spans {
+		preview.Spans = append(preview.Spans, app.formatSpan(span))
+	}
+	var lastKey []byte
+	for _, span := range mergeSpans(spans) {
+		for row, err := range cluster.Scan(ctx, toClientSpan(span), client.ScanOptions{}).All() {
+			if err != nil {
+				return nil, err
+			}
+			if !tombstone.CoversVersion(cutoff, row.Timestamp) {
+				continue
+			}
+			if preview.RowCount == 0 {
+				preview.FirstKey = app.formatData(row.Key)
+			}
+			lastKey = row.Key
+			preview.RowCount++
+			preview.ByteCount += uint64(len(row.Key) + len(row.Value))
+		}
+	}
+	if lastKey != nil {
+		preview.LastKey = app.formatData(lastKey)
+	}
+	return preview, nil
+}
+
+// mergeSpans returns disjoint spans, in key order, that hold the same keys.
+func mergeSpans(spans []keyspan.Span) (merged []keyspan.Span) {
+	for _, span := range slices.SortedFunc(slices.Values(spans), func(left, right keyspan.Span) int { return bytes.Compare(left.Start, right.Start) }) {
+		if last := len(merged) - 1; last < 0 || !merged[last].Overlaps(span) {
+			merged = append(merged, span)
+		} else if !merged[last].ContainsSpan(span) {
+			merged[last].End = span.End
+		}
+	}
+	return merged
+}
+
+func (preview *purgePreview) print(writer io.Writer) {
+	for _, span := range preview.Spans {
+		printRow(writer, "Span:", span)
+	}
+	printRow(writer, "Cutoff:", formatTimestamp(preview.Cutoff))
+	printRow(writer, "Removes:", fmt.Sprintf("%s, %s", formatCount(preview.RowCount, "row"), formatByteCount(preview.ByteCount)))
+	if preview.RowCount > 0 {
+		printRow(writer, "First key:", preview.FirstKey)
+		printRow(writer, "Last key:", preview.LastKey)
+	}
+}

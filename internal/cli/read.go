@@ -1,0 +1,173 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wilvane/tidemark/client"
+)
+
+func init() {
+	registerCommand(groupData, newGetCommand)
+	registerCommand(groupData, newScanCommand)
+}
+
+// readFlags select the timestamp and the replica of a read.
+type readFlags struct {
+	timestamp     timestampFlag
+	replicaNodeID uint32
+}
+
+func (flags *readFlags) addTo(command *cobra.Command) {
+	command.Flags().Var(&flags.timestamp, "at", "read at this timestamp (Unix nanoseconds or RFC 3339) instead of the latest")
+	command.Flags().Uint32Var(&flags.replicaNodeID, "replica", 0, "read from the replica on the node with this `ID`")
+}
+
+func newGetCommand(app *app) *cobra.Command {
+	var key keyFlags
+	var read readFlags
+	command := &cobra.Command{
+		Use:   "get KEY",
+		Short: "Read one key",
+		Long:  "Read one key. An absent key gives no rows, and is not an error.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			keyBytes, err := key.parseKey(app, arguments[0])
+			if err != nil {
+				return err
+			}
+			cluster, err := app.dialClient(command.Context())
+			if err != nil {
+				return err
+			}
+			result, err := cluster.Get(command.Context(), keyBytes,
+				client.ReadOptions{Timestamp: client.Timestamp(read.timestamp), ReplicaNodeID: read.replicaNodeID})
+			if err != nil {
+				return err
+			}
+			printer := newRowPrinter(app, key.isTuple)
+			if result.Found {
+				if err := printer.print(result.Row); err != nil {
+					return err
+				}
+			}
+			return printer.finish(result.ReadTimestamp)
+		},
+	}
+	key.addTo(command)
+	read.addTo(command)
+	return command
+}
+
+func newScanCommand(app *app) *cobra.Command {
+	var spans spanFlags
+	var read readFlags
+	var options client.ScanOptions
+	command := &cobra.Command{
+		Use:     "scan SPAN",
+		Short:   "Read a span in key order, at one timestamp",
+		Long:    "Read a span in key order, at one timestamp.\n\n" + spanHelp,
+		Example: "  tidemark scan --prefix acme/general/ --reverse --limit 50",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			span, err := spans.getSpan(app)
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("limit") && options.Limit <= 0 {
+				return newInputError("--limit is %d, expected at least 1", options.Limit)
+			}
+			cluster, err := app.dialClient(command.Context())
+			if err != nil {
+				return err
+			}
+			options.Timestamp, options.ReplicaNodeID = client.Timestamp(read.timestamp), read.replicaNodeID
+			scanner, printer := cluster.Scan(command.Context(), toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
+			for row, err := range scanner.All() {
+				if err == nil {
+					err = printer.print(row)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return printer.finish(scanner.GetReadTimestamp())
+		},
+	}
+	spans.addTo(command)
+	read.addTo(command)
+	command.Flags().IntVar(&options.Limit, "limit", 0, "print at most this many rows (default: all)")
+	command.Flags().BoolVar(&options.Reverse, "reverse", false, "start at the highest key")
+	return command
+}
+
+// rowRecord is a row in JSON. The _hex fields are present if the data is not UTF-8.
+type rowRecord struct {
+	Key       string           `json:"key"`
+	KeyHex    string           `json:"key_hex,omitempty"`
+	Value     string           `json:"value"`
+	ValueHex  string           `json:"value_hex,omitempty"`
+	Timestamp client.Timestamp `json:"timestamp,string"`
+}
+
+// rowPrinter prints any number of rows in constant memory.
+type rowPrinter struct {
+	app          *app
+	hasTupleKeys bool
+	output       *bufio.Writer
+	table        *tabwriter.Writer
+	encoder      *json.Encoder
+	rowCount     int
+}
+
+func newRowPrinter(app *app, hasTupleKeys bool) *rowPrinter {
+	output := bufio.NewWriterSize(app.stdout, 64<<10)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	if app.isJSON() {
+		fmt.Fprint(output, "{\"rows\": [\n")
+	}
+	return &rowPrinter{app: app, hasTupleKeys: hasTupleKeys, output: output, table: newTableWriter(output), encoder: encoder}
+}
+
+func (printer *rowPrinter) print(row client.Row) error {
+	app := printer.app
+	printer.rowCount++
+	if app.isJSON() {
+		record := rowRecord{Timestamp: row.Timestamp}
+		record.Key, record.KeyHex = app.encodeData(row.Key)
+		record.Value, record.ValueHex = app.encodeData(row.Value)
+		separator := ", "
+		if printer.rowCount == 1 {
+			separator = "  "
+		}
+		_, _ = printer.output.WriteString(separator)
+		return printer.encoder.Encode(&record)
+	}
+	if printer.rowCount == 1 {
+		printRow(printer.table, "KEY", "TIMESTAMP", "VALUE")
+	}
+	// The value is in the last column, which is not padded, so one long value widens no other row.
+	_, err := fmt.Fprintf(printer.table, "%s\t%d\t%s\n", app.formatKey(row.Key, printer.hasTupleKeys), row.Timestamp, app.formatData(row.Value))
+	const alignedRowCount, largeValueBytes = 1000, 64 << 10
+	if err == nil && (printer.rowCount%alignedRowCount == 0 || len(row.Value) > largeValueBytes) {
+		err = printer.table.Flush()
+	}
+	return err
+}
+
+func (printer *rowPrinter) finish(readTimestamp client.Timestamp) error {
+	if printer.app.isJSON() {
+		fmt.Fprintf(printer.output, "], \"read_timestamp\": \"%d\"}\n", readTimestamp)
+		return printer.output.Flush()
+	}
+	defer printer.app.printProgress("%s at %s", formatCount(printer.rowCount, "row"), formatTimestamp(readTimestamp))
+	if err := printer.table.Flush(); err != nil {
+		return err
+	}
+	return printer.output.Flush()
+}

@@ -1,0 +1,231 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+func init() {
+	registerCommand(groupOps, newStatusCommand)
+	registerCommand(groupOps, newRecoverCommand)
+}
+
+// connectAdmin returns a client of the Admin service on one of --endpoints.
+func (app *app) connectAdmin() (pb.AdminClient, error) {
+	connection, err := app.connect()
+	return pb.NewAdminClient(connection), err
+}
+
+func (app *app) getClusterStatus(ctx context.Context, admin pb.AdminClient) (*pb.ClusterStatus, error) {
+	ctx, cancel := app.newRequestContext(ctx)
+	defer cancel()
+	cluster, err := admin.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+	if err != nil {
+		return nil, newExitError(getExitCode(err), "no status from %v: %s", app.endpoints, status.Convert(err).Message())
+	}
+	return cluster, nil
+}
+
+func newStatusCommand(app *app) *cobra.Command {
+	var isCheck bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show whether the cluster serves, and how many more failures it tolerates",
+		Long:  "Show whether the cluster serves, and how many more failures it tolerates.\nOne running node is enough to answer.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			admin, err := app.connectAdmin()
+			if err != nil {
+				return err
+			}
+			cluster, err := app.getClusterStatus(command.Context(), admin)
+			if err != nil {
+				return err
+			}
+			if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
+				return err
+			}
+			if isCheck && !cluster.IsAvailable {
+				return newExitError(exitUnavailable, "%d of %s are unavailable", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
+			}
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&isCheck, "check", false, "exit with code 3 if a shard is unavailable")
+	return command
+}
+
+func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) {
+	if cluster.IsAvailable {
+		fmt.Fprintf(writer, "AVAILABLE: every shard serves reads and writes. Tolerates %s.\n\n",
+			formatCount(cluster.ToleratedFailureCount, "more node failure"))
+	} else {
+		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
+	}
+	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return describeNodeState(node) == "up" })
+	var answerCount int
+	for _, node := range cluster.Nodes {
+		if node.Error == "" {
+			answerCount++
+		}
+	}
+	directoryState := "available"
+	if !cluster.Directory.IsAvailable {
+		directoryState = "unavailable, so no node joins and no shard splits or moves"
+	}
+	if cluster.Directory.Explanation != "" {
+		directoryState += " (" + cluster.Directory.Explanation + ")"
+	}
+	printRow(writer, "Cluster:", fmt.Sprintf("%d, as seen from node %d", cluster.ClusterId, cluster.NodeId))
+	printRow(writer, "Nodes:", fmt.Sprintf("%d of %d answer", answerCount, len(cluster.Nodes)))
+	printRow(writer, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)",
+		cluster.ShardCount, cluster.UnavailableShardCount, cluster.UnderReplicatedShardCount))
+	printRow(writer, "Directory:", directoryState)
+
+	const maxListedNodeCount = 20
+	if len(cluster.Nodes) <= maxListedNodeCount {
+		printNodes(writer, cluster.Nodes)
+	} else if len(problemNodes) > 0 {
+		printNodes(writer, problemNodes)
+	}
+	app.printShardProblems(writer, cluster.Shards)
+}
+
+func describeNodeState(node *pb.NodeStatus) string {
+	switch {
+	case node.Error != "":
+		return "unreachable"
+	case node.LeadRestriction != "":
+		return node.LeadRestriction
+	case !node.IsReady:
+		return "catching up"
+	}
+	return "up"
+}
+
+func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {
+	fmt.Fprintln(writer)
+	printRow(writer, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "DISK FREE", "MEMORY", "UPTIME")
+	for _, node := range nodes {
+		zone := node.Zone
+		if zone == "" {
+			zone = "-"
+		}
+		if node.Error != "" {
+			printRow(writer, node.NodeId, node.Address, zone, describeNodeState(node), "-", "-", "-", "-", "-", "-")
+			continue
+		}
+		printRow(writer, node.NodeId, node.Address, zone, describeNodeState(node), node.ReplicaCount, node.LeaderCount,
+			formatByteCount(node.StoredBytes), formatByteCount(node.DiskAvailableBytes), formatByteCount(node.ResidentBytes),
+			time.Duration(node.UptimeNanoseconds).Round(time.Second))
+	}
+}
+
+// printShardProblems lists the first shards that have a problem, unavailable ones first.
+func (app *app) printShardProblems(writer io.Writer, shards []*pb.ShardStatus) {
+	if len(shards) == 0 {
+		return
+	}
+	const maxListedShardCount = 10
+	fmt.Fprintln(writer)
+	printRow(writer, "SHARD", "SPAN", "STATE", "REASON")
+	var listedCount int
+	for _, state := range []string{"unavailable", "under-replicated"} {
+		for _, shard := range shards {
+			if shard.IsAvailable != (state == "unavailable") && listedCount < maxListedShardCount {
+				printRow(writer, shard.Route.Shard.Id, app.formatSpan(shard.Route.Shard.GetKeySpan()), state, shard.Explanation)
+				listedCount++
+			}
+		}
+	}
+	if listedCount < len(shards) {
+		fmt.Fprintf(writer, "and %d more; --output json lists them all\n", len(shards)-listedCount)
+	}
+}
+
+const recoveryRisk = `RISK: recovery can lose acknowledged writes and undo acknowledged purges.
+It elects leaders without the missing nodes. That is safe only if no node that answers had its disk
+restored from a backup or snapshot, or otherwise lost synced data. A reboot or power loss is safe.
+If a missing node can return, start it instead: the shards then recover by themselves, without risk.`
+
+func newRecoverCommand(app *app) *cobra.Command {
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Let restarted shards elect leaders without their missing nodes",
+		Long:  recoveryRisk + "\n\nUse it when 'tidemark status' says that a shard needs it. It cannot replace a lost majority.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return app.recoverShards(command.Context(), isConfirmed)
+		},
+	}
+	command.Flags().BoolVar(&isConfirmed, "yes", false, "accept the risk without being asked")
+	return command
+}
+
+// listWaitingShards returns the shards, the directory included, that need recovery.
+func listWaitingShards(cluster *pb.ClusterStatus) []*pb.ShardStatus {
+	return slices.DeleteFunc(append([]*pb.ShardStatus{cluster.Directory}, cluster.Shards...),
+		func(shard *pb.ShardStatus) bool { return !shard.NeedsRecovery })
+}
+
+func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
+	admin, err := app.connectAdmin()
+	if err != nil {
+		return err
+	}
+	cluster, err := app.getClusterStatus(ctx, admin)
+	if err != nil {
+		return err
+	}
+	waitingShards := listWaitingShards(cluster)
+	if len(waitingShards) == 0 {
+		app.printProgress("No shard waits for recovery, so nothing was changed.")
+	} else {
+		var missingNodeIDs []uint32
+		for _, shard := range waitingShards {
+			missingNodeIDs = append(missingNodeIDs, shard.MissingNodeIds...)
+		}
+		slices.Sort(missingNodeIDs)
+		app.printProgress("%s\n\nWaiting: %s. Missing nodes: %v.", recoveryRisk, formatCount(len(waitingShards), "shard"), slices.Compact(missingNodeIDs))
+		if !isConfirmed {
+			if err := app.confirmAction("Recover without them?"); err != nil {
+				return err
+			}
+		}
+		if cluster, err = app.runRecovery(ctx, admin); err != nil {
+			return err
+		}
+	}
+	if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
+		return err
+	}
+	if !cluster.IsAvailable {
+		return newExitError(exitUnavailable, "%s still cannot serve", formatCount(cluster.UnavailableShardCount, "shard"))
+	}
+	return nil
+}
+
+// runRecovery permits recovery elections, and waits up to --timeout for the shards that need one.
+func (app *app) runRecovery(ctx context.Context, admin pb.AdminClient) (*pb.ClusterStatus, error) {
+	requestContext, cancel := app.newRequestContext(ctx)
+	defer cancel()
+	if _, err := admin.Recover(requestContext, &pb.RecoverRequest{}); err != nil {
+		return nil, err
+	}
+	for {
+		time.Sleep(200 * time.Millisecond)
+		cluster, err := app.getClusterStatus(ctx, admin)
+		if err != nil || len(listWaitingShards(cluster)) == 0 || requestContext.Err() != nil {
+			return cluster, err
+		}
+	}
+}

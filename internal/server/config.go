@@ -1,0 +1,93 @@
+package server
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// The lowest accepted values of settings.
+const (
+	minMemoryBytes = 64 << 20
+	minSplitBytes  = 64 << 10
+)
+
+// Config holds the flags of "tidemark start"; errors name them.
+type Config struct {
+	DataDirectory                   string
+	ListenAddress, AdvertiseAddress string
+	// JoinAddresses are sorted and distinct.
+	JoinAddresses []string
+	Zone          string
+	// SplitKeys are used only by the node that creates a cluster.
+	SplitKeys   [][]byte
+	MemoryBytes int64
+
+	History, ErasureDeadline, MaxClockOffset, RecoveryTimeout time.Duration
+	// SplitBytes replaces that field of Tuning.
+	SplitBytes int64
+	Tuning     directory.Tuning
+
+	// ClientTLS serves gRPC and HTTP connections. PeerTLS serves and dials peers. Nil means plaintext.
+	ClientTLS, PeerTLS *tls.Config
+
+	Logger *slog.Logger
+	Hooks  Hooks
+}
+
+// Hooks inject faults. Nil fields are skipped.
+type Hooks struct {
+	// WrapFS wraps the file system of the log, the tables and the manifest.
+	WrapFS func(env.FS) env.FS
+	// WrapClock wraps the source of the hybrid logical clock.
+	WrapClock func(env.Clock) env.Clock
+	// IsPeerBlocked drops the peer messages for which it returns true. It runs on the loop.
+	IsPeerBlocked func(from, to identity.NodeID) bool
+}
+
+// Validate returns an error that names the first bad value.
+func (config *Config) Validate() error {
+	host, port, err := net.SplitHostPort(config.AdvertiseAddress)
+	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
+		return fmt.Errorf("--advertise is %q, expected a host and port at which other nodes can reach this one", config.AdvertiseAddress)
+	}
+	if config.MemoryBytes < minMemoryBytes {
+		return fmt.Errorf("--memory is %d bytes, below the minimum of %d MiB", config.MemoryBytes, minMemoryBytes>>20)
+	}
+	return config.ValidateSettings()
+}
+
+// ValidateSettings is the part of Validate that does not concern one particular node.
+func (config *Config) ValidateSettings() error {
+	switch {
+	case config.History < time.Second:
+		return fmt.Errorf("--history is %s, below the minimum of 1s", config.History)
+	case config.ErasureDeadline <= config.History:
+		return fmt.Errorf("--erasure-deadline is %s, but must exceed --history (%s), during which deleted versions stay readable",
+			config.ErasureDeadline, config.History)
+	case config.MaxClockOffset < time.Millisecond:
+		return fmt.Errorf("--max-clock-offset is %s, below the minimum of 1ms", config.MaxClockOffset)
+	case config.Tuning.RepairDelay <= 0:
+		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
+	case config.SplitBytes < minSplitBytes:
+		return fmt.Errorf("--split-size is %d bytes, below the minimum of %d KiB", config.SplitBytes, minSplitBytes>>10)
+	}
+	for index, key := range config.SplitKeys {
+		if len(key) == 0 || len(key) > pb.MaxKeyBytes {
+			return fmt.Errorf("split key %d has %d bytes, expected 1 to %d", index+1, len(key), pb.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+func (config *Config) getMaxVersion() uint32 {
+	return cmp.Or(config.Tuning.MaxVersion, directory.CurrentVersion)
+}

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// targetVoterCount is the number of voters of a shard, in a cluster with at least as many nodes.
+const targetVoterCount = 5
+
+// shardReports holds what each node says about its replica of one shard.
+type shardReports map[identity.NodeID]*pb.ReplicaStatus
+
+// summarizeCluster derives the state of every shard from the nodes' replicas. knownRoutes covers
+// the shards of which no replica answers.
+func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHealthyShards bool) *pb.ClusterStatus {
+	routes, directoryRoutes := routing.NewCache(), routing.NewCache()
+	addRoute := func(route *pb.Route) {
+		if route.Shard.GetShardID() == identity.DirectoryShardID {
+			directoryRoutes.Update(route)
+		} else {
+			routes.Update(route)
+		}
+	}
+	for _, route := range knownRoutes {
+		addRoute(route)
+	}
+	reports := map[identity.ShardID]shardReports{}
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			addRoute(replica.Route)
+			shardID := replica.Route.Shard.GetShardID()
+			if reports[shardID] == nil {
+				reports[shardID] = shardReports{}
+			}
+			reports[shardID][identity.NodeID(node.NodeId)] = replica
+		}
+	}
+
+	expectedVoterCount := min(targetVoterCount, len(nodes))
+	summarize := func(route *pb.Route) *pb.ShardStatus {
+		return summarizeShard(route, reports[route.GetShard().GetShardID()], expectedVoterCount)
+	}
+	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil)), ToleratedFailureCount: math.MaxUint32}
+	for _, segment := range routes.GetSegments(keyspan.Span{}) {
+		route := segment.Route
+		if route == nil {
+			route = &pb.Route{Shard: &pb.ShardDescriptor{Start: segment.Span.Start, End: segment.Span.End}}
+		}
+		shard := summarize(route)
+		cluster.ShardCount++
+		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
+		if !shard.IsAvailable {
+			cluster.UnavailableShardCount++
+		} else if shard.Explanation != "" {
+			cluster.UnderReplicatedShardCount++
+		}
+		if includeHealthyShards || shard.Explanation != "" {
+			cluster.Shards = append(cluster.Shards, shard)
+		}
+	}
+	cluster.IsAvailable = cluster.UnavailableShardCount == 0
+	return cluster
+}
+
+func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount int) *pb.ShardStatus {
+	descriptor := route.GetShard()
+	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
+	var voterCount int
+	var waitReasons []string
+	for _, replica := range descriptor.GetReplicas() {
+		if !replica.IsVoter() {
+			continue
+		}
+		voterCount++
+		nodeID, report := replica.GetNode(), reports[replica.GetNode()]
+		if report == nil {
+			shard.MissingNodeIds = append(shard.MissingNodeIds, uint32(nodeID))
+			continue
+		}
+		if !report.IsVerified {
+			shard.UnverifiedNodeIds = append(shard.UnverifiedNodeIds, uint32(nodeID))
+		}
+		if report.IsLeader && report.Route.Term >= route.Term {
+			shard.Route.LeaderNodeId = uint32(nodeID)
+		}
+		if report.WaitReason != "" && len(waitReasons) == 0 {
+			waitReasons = append(waitReasons, fmt.Sprintf("node %d reports: %s", nodeID, report.WaitReason))
+		}
+		shard.StoredBytes = max(shard.StoredBytes, report.StoredBytes)
+		shard.RequestCount += report.RequestCount
+	}
+
+	isPresent := func(id identity.ReplicaID) bool { return reports[id.GetNode()] != nil }
+	isVerified := func(id identity.ReplicaID) bool { return reports[id.GetNode()].GetIsVerified() }
+	hasQuorum := descriptor.HasQuorum(isPresent)
+	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
+	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && len(shard.MissingNodeIds) > 0 && !descriptor.HasQuorum(isVerified)
+	if shard.IsAvailable {
+		shard.ToleratedFailureCount = countToleratedFailures(descriptor, isVerified)
+	}
+
+	var reasons []string
+	switch {
+	case voterCount == 0:
+		reasons = append(reasons, "no node that answers knows this shard's replicas")
+	case !hasQuorum:
+		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
+	case shard.NeedsRecovery:
+		reasons = append(reasons, "too few voters can prove that their disks are current, so an election needs every voter, or 'tidemark recover'")
+	case !shard.IsAvailable:
+		reasons = append(append(reasons, "no leader yet"), waitReasons...)
+	case voterCount < expectedVoterCount:
+		reasons = append(reasons, fmt.Sprintf("has %d of %d voters", voterCount, expectedVoterCount))
+	}
+	if len(shard.MissingNodeIds) > 0 {
+		reasons = append(reasons, "missing on "+formatNodes(shard.MissingNodeIds))
+	}
+	if len(shard.UnverifiedNodeIds) > 0 {
+		reasons = append(reasons, "not yet verified on "+formatNodes(shard.UnverifiedNodeIds))
+	}
+	shard.Explanation = strings.Join(reasons, "; ")
+	return shard
+}
+
+// countToleratedFailures returns how many healthy voters, whichever they are, the quorum can lose.
+func countToleratedFailures(descriptor *pb.ShardDescriptor, isHealthy func(identity.ReplicaID) bool) uint32 {
+	toleratedCount := math.MaxInt
+	// Each half of a joint configuration is the voters without one role.
+	for _, otherHalf := range []pb.ReplicaRole{pb.ReplicaRole_REPLICA_ROLE_INCOMING, pb.ReplicaRole_REPLICA_ROLE_OUTGOING} {
+		var voterCount, healthyCount int
+		for _, replica := range descriptor.Replicas {
+			if replica.IsVoter() && replica.Role != otherHalf {
+				voterCount++
+				if isHealthy(replica.GetReplicaID()) {
+					healthyCount++
+				}
+			}
+		}
+		toleratedCount = min(toleratedCount, healthyCount-(voterCount/2+1))
+	}
+	return uint32(max(toleratedCount, 0))
+}
+
+// formatNodes sorts nodeIDs and returns a text such as "nodes 2, 5".
+func formatNodes(nodeIDs []uint32) string {
+	slices.Sort(nodeIDs)
+	list := strings.ReplaceAll(strings.Trim(fmt.Sprint(nodeIDs), "[]"), " ", ", ")
+	if len(nodeIDs) == 1 {
+		return "node " + list
+	}
+	return "nodes " + list
+}
