@@ -1,0 +1,106 @@
+package security
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// Level orders callers by the methods that they may use. Each level includes the lower ones.
+type Level uint8
+
+// The levels.
+const (
+	LevelAuthenticated Level = iota // Has a valid certificate.
+	LevelUser                       // Has a role.
+	LevelMonitor                    // Has MonitorRole.
+	LevelAdmin                      // Has AdminRole.
+	LevelNode                       // Is a node.
+)
+
+var levelRequirements = map[Level]string{
+	LevelUser: "a role", LevelMonitor: "the role monitor or admin", LevelAdmin: "the role admin", LevelNode: "a node certificate",
+}
+
+// rights is the union of one user's roles.
+type rights struct {
+	level                    Level
+	read, write, rangeDelete spanSet
+}
+
+// Policy answers authorization questions for one version of the roles. It is immutable.
+type Policy struct {
+	users map[string]rights
+}
+
+// NewPolicy indexes list, which may be nil, by user.
+func NewPolicy(list *pb.RoleList) *Policy {
+	levels, unions := map[string]Level{}, map[string]*pb.Role{}
+	for _, role := range list.GetRoles() {
+		level := max(LevelUser, map[string]Level{MonitorRole: LevelMonitor, AdminRole: LevelAdmin}[role.Name])
+		for _, user := range role.Users {
+			if unions[user] == nil {
+				unions[user] = &pb.Role{}
+			}
+			levels[user] = max(levels[user], level)
+			for permission, spans := range getSpanLists(unions[user]) {
+				*spans = append(*spans, *getSpanLists(role)[permission]...)
+			}
+		}
+	}
+	policy := &Policy{users: map[string]rights{}}
+	for user, union := range unions {
+		policy.users[user] = rights{levels[user], newSpanSet(union.ReadSpans), newSpanSet(union.WriteSpans), newSpanSet(union.RangeDeleteSpans)}
+	}
+	policy.users[AdminUser], policy.users[NodeUser] = rights{level: LevelAdmin}, rights{level: LevelNode}
+	return policy
+}
+
+// AuthorizeLevel returns PERMISSION_DENIED, naming operation, if user is below required.
+func (policy *Policy) AuthorizeLevel(user string, required Level, operation string) *pb.Error {
+	if policy.users[user].level >= required {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q may not use %s, which needs %s", user, operation, levelRequirements[required])
+}
+
+// AuthorizeRequest returns PERMISSION_DENIED unless user may do all of the valid request.
+func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Error {
+	granted := policy.users[user]
+	if granted.level >= LevelAdmin {
+		return nil
+	}
+	if get := request.Get; get != nil && !granted.read.containsKey(get.Key) {
+		return newKeyDenial(user, "read", get.Key)
+	}
+	if scan := request.Scan; scan != nil && !granted.read.containsSpan(scan.Span.GetKeySpan()) {
+		return newSpanDenial(user, "read", scan.Span.GetKeySpan())
+	}
+	for _, message := range request.GetTimestamp.GetSpans() {
+		if span := message.GetKeySpan(); !granted.read.containsSpan(span) && !granted.rangeDelete.containsSpan(span) {
+			return newSpanDenial(user, "read or range-delete", span)
+		}
+	}
+	for _, mutation := range request.Write.GetMutations() {
+		if !granted.write.containsKey(mutation.Key) {
+			return newKeyDenial(user, "write", mutation.Key)
+		}
+	}
+	for _, span := range request.Write.GetRangeDeletes() {
+		if !granted.rangeDelete.containsSpan(span.GetKeySpan()) {
+			return newSpanDenial(user, "range-delete", span.GetKeySpan())
+		}
+	}
+	// The outcome of a precondition reveals the key's existence and timestamp.
+	if precondition := request.Write.GetPrecondition(); precondition != nil && !granted.read.containsKey(precondition.Key) {
+		return newKeyDenial(user, "read", precondition.Key)
+	}
+	return nil
+}
+
+func newKeyDenial(user, permission string, key []byte) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no %s permission on the key %.64q", user, permission, key)
+}
+
+func newSpanDenial(user, permission string, span keyspan.Span) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no %s permission on all of %.256s", user, permission, span)
+}
