@@ -1,0 +1,126 @@
+package lsm
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// Checkpoint is a tree's state at one moment, not yet durable.
+type Checkpoint struct {
+	tree        *Tree
+	metadata    []byte
+	gcThreshold hlc.Timestamp
+	// buffers and added hold what the published checkpoint lacks.
+	buffers     []*writeBuffer
+	added       []tombstone.Tombstone
+	tombstones  *tombstone.Index
+	isPublished bool
+}
+
+// BeginCheckpoint freezes the tree's state, without I/O, and retains metadata. No other checkpoint
+// may be in flight; one whose Publish failed may be abandoned. highestTimestamp is the highest that
+// the writer has applied: a threshold above it is lowered, because later writes may be below that.
+func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp hlc.Timestamp) *Checkpoint {
+	checkpoint := &Checkpoint{tree: tree, metadata: metadata}
+	tree.tombstoneMutex.Lock()
+	defer tree.tombstoneMutex.Unlock()
+	checkpoint.added = slices.Clip(tree.unpublished)
+	tree.updateView(func(next *View) {
+		if tree.active.root != nil {
+			tree.active = &writeBuffer{}
+			next.buffers = append(slices.Clip(next.buffers), tree.active)
+		}
+		checkpoint.buffers, checkpoint.tombstones = next.buffers[:len(next.buffers)-1], next.tombstones
+		checkpoint.gcThreshold = max(next.gcThreshold, min(gcThreshold, highestTimestamp))
+	})
+	return checkpoint
+}
+
+// Publish writes the checkpoint and makes it the one that Open recovers. It may run concurrently
+// with the writer, readers and a compaction, and may be called again after syscall.ENOSPC.
+func (checkpoint *Checkpoint) Publish() error {
+	if checkpoint.isPublished {
+		return nil
+	}
+	tree := checkpoint.tree
+	defer tree.engine.tryRemoveObsoleteFiles()
+	view := tree.peekView()
+	if view == nil {
+		return ErrClosed
+	}
+	builder, flushed, err := checkpoint.flushBuffers(view.version, view.span)
+	defer builder.releaseTable()
+	if err != nil {
+		return err
+	}
+	if err := checkpoint.commitTables(flushed); err != nil {
+		return err
+	}
+	*checkpoint = Checkpoint{isPublished: true}
+	tree.engine.checkpointCount.Add(1)
+	return nil
+}
+
+// flushBuffers writes the checkpoint's entries in span. The caller releases the builder.
+func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*tableBuilder, []liveTable, error) {
+	engine := checkpoint.tree.engine
+	builder := &tableBuilder{engine: engine, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold}
+	for _, buffer := range checkpoint.buffers {
+		builder.expectedBytes += buffer.rawBytes
+	}
+	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
+	flushed, err := builder.buildTable(openGarbageFilter(input, base.tables), checkpoint.tree.isClosed.Load)
+	for _, live := range flushed {
+		engine.flushedBytes.Add(live.file.FileBytes)
+	}
+	return builder, flushed, err
+}
+
+func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
+	tree := checkpoint.tree
+	tree.commitMutex.Lock()
+	defer tree.commitMutex.Unlock()
+	view := tree.AcquireView()
+	if view == nil {
+		return ErrClosed
+	}
+	defer view.Release()
+	spec := TreeSpec{tree.shardID, tree.replicaID, view.span, checkpoint.metadata}
+	change := spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, checkpoint.gcThreshold)
+	change.Checkpoint.TombstoneBatches = encodeTombstones(checkpoint.added)
+	staged := tree.engine.stageVersion(view.record, change, slices.Concat(view.tables, flushed), checkpoint.tombstones)
+	if err := tree.engine.commitVersions(staged); err != nil {
+		return err
+	}
+	isFiltered := staged.version.filterTombstones()
+
+	tree.tombstoneMutex.Lock()
+	defer tree.tombstoneMutex.Unlock()
+	tree.unpublished = slices.Clone(tree.unpublished[len(checkpoint.added):])
+	var replacement **tombstone.Index
+	if isFiltered {
+		index := staged.version.published.Insert(tree.unpublished)
+		replacement = &index
+	}
+	tree.installVersion(staged.version, len(checkpoint.buffers), replacement)
+	return nil
+}
+
+// filterTombstones removes the dropped tombstones from the index of a version that is not
+// installed yet. It waits until a quarter are dropped, which bounds the cost per tombstone.
+func (current *version) filterTombstones() bool {
+	retainedCount := 0
+	for _, batch := range current.record.TombstoneBatches {
+		retainedCount += int(batch.Count)
+	}
+	if indexCount := current.published.GetCount(); indexCount == 0 || 4*retainedCount > 3*indexCount {
+		return false
+	}
+	droppedThrough := hlc.Timestamp(current.record.TombstonesDroppedThrough)
+	current.published = current.published.Filter(func(candidate tombstone.Tombstone) bool { return candidate.Commit > droppedThrough })
+	return true
+}

@@ -1,0 +1,170 @@
+package lsm
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+)
+
+const (
+	// fanIn is the number of tables of one size that are merged into one.
+	fanIn = 4
+	// Tables are rewritten for space once this fraction of their bytes is garbage.
+	maxGarbageFraction = 0.3
+
+	// An erasure compaction precedes the merging of up to this many tables.
+	erasurePriority = 4 * fanIn
+)
+
+// PlanOptions guides PlanCompaction.
+type PlanOptions struct {
+	// EraseThrough is the value that Tree.GetErasedThrough should reach.
+	EraseThrough hlc.Timestamp
+}
+
+// Compaction is a plan to merge some of a tree's tables. It pins nothing, and may be discarded.
+type Compaction struct {
+	// Priority is higher for the plans that should run first.
+	Priority float64
+	// InputBytes estimates the table bytes to read.
+	InputBytes int64
+
+	tree       *Tree
+	splitCount int64
+	inputs     []liveTable
+}
+
+// PlanCompaction returns nil if no compaction is needed or one is running. It does no I/O.
+func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
+	splitCount := tree.splitCount.Load()
+	view := tree.peekView()
+	if view == nil || len(view.tables) == 0 || tree.isCompacting.Load() {
+		return nil
+	}
+	inputs, priority := view.selectInputs(options)
+	if len(inputs) == 0 {
+		return nil
+	}
+	compaction := &Compaction{Priority: priority, tree: tree, splitCount: splitCount, inputs: inputs}
+	for _, live := range inputs {
+		compaction.InputBytes += live.spanBytes
+	}
+	return compaction
+}
+
+func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, priority float64) {
+	// Both erasure and space need the tables that hold a version at or below the threshold.
+	var oldTables []liveTable
+	var totalBytes, garbageBytes int64
+	for _, live := range current.tables {
+		totalBytes += live.file.FileBytes
+		if live.file.MinTimestamp <= current.gcThreshold {
+			oldTables = append(oldTables, live)
+			garbageBytes += live.garbageBytes
+		}
+	}
+	if current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold) {
+		return oldTables, erasurePriority
+	}
+	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxGarbageFraction {
+		return oldTables, fanIn * fraction / maxGarbageFraction
+	}
+	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.
+	var newerBytes int64
+	for index, live := range slices.Backward(current.tables) {
+		if len(current.tables)-index >= fanIn && (fanIn-1)*live.spanBytes <= newerBytes+newerBytes/4 {
+			inputs = current.tables[index:]
+		}
+		newerBytes += live.spanBytes
+	}
+	return inputs, float64(len(current.tables))
+}
+
+func containsFile(tables []liveTable, file *tableFile) bool {
+	return slices.ContainsFunc(tables, func(live liveTable) bool { return live.file == file })
+}
+
+// Run merges the tables with the GC threshold and tombstones of the last published checkpoint.
+// It does nothing if the plan is outdated, or if the tree is split or closed before it ends.
+func (compaction *Compaction) Run() error {
+	tree := compaction.tree
+	if !tree.isCompacting.CompareAndSwap(false, true) {
+		return nil
+	}
+	defer tree.isCompacting.Store(false)
+	defer tree.engine.tryRemoveObsoleteFiles()
+	if err := compaction.mergeTables(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func (compaction *Compaction) isCancelled() bool {
+	return compaction.tree.isClosed.Load() || compaction.tree.splitCount.Load() != compaction.splitCount
+}
+
+func (compaction *Compaction) mergeTables() error {
+	engine := compaction.tree.engine
+	view := compaction.tree.AcquireView()
+	if view == nil {
+		return nil
+	}
+	base := view.version // Keeping the view would keep its write buffers.
+	defer base.releaseVersion()
+	builder := &tableBuilder{engine: engine, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough()}
+	defer builder.releaseTable()
+	input := mergeInput{tombstones: base.published, span: base.span, timestamp: base.gcThreshold}
+	var others []liveTable
+	for _, live := range base.tables {
+		if !containsFile(compaction.inputs, live.file) {
+			others = append(others, live)
+		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
+			input.tables = append(input.tables, live)
+			builder.expectedBytes += int64(float64(live.file.RawBytes) * (1 - float64(live.garbageBytes)/float64(live.file.FileBytes)))
+		}
+	}
+	if len(others)+len(compaction.inputs) != len(base.tables) {
+		return nil
+	}
+	outputs, err := builder.buildTable(openGarbageFilter(input, others), compaction.isCancelled)
+	if err != nil {
+		return err
+	}
+	for _, live := range outputs {
+		engine.compactedBytes.Add(live.file.FileBytes)
+	}
+	return compaction.commitTables(outputs)
+}
+
+// commitTables puts outputs at the position of the first input.
+func (compaction *Compaction) commitTables(outputs []liveTable) error {
+	tree := compaction.tree
+	tree.commitMutex.Lock()
+	defer tree.commitMutex.Unlock()
+	view := tree.AcquireView()
+	if view == nil {
+		return nil
+	}
+	defer view.Release()
+	if compaction.isCancelled() {
+		return nil
+	}
+	var tables []liveTable
+	for _, live := range view.tables {
+		if containsFile(compaction.inputs, live.file) {
+			tables, outputs = append(tables, outputs...), nil
+		} else {
+			tables = append(tables, live)
+		}
+	}
+	change := &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_COMPACT, Checkpoint: &manifestpb.Checkpoint{ShardId: view.record.ShardId}}
+	staged := tree.engine.stageVersion(view.record, change, tables, view.published)
+	if err := tree.engine.commitVersions(staged); err != nil {
+		return err
+	}
+	tree.installVersion(staged.version, 0, nil)
+	tree.engine.compactionCount.Add(1)
+	return nil
+}

@@ -1,0 +1,308 @@
+// Package lsm stores the versions and range tombstones of a node's replicas, in one size-tiered
+// log-structured merge tree each. It has no write-ahead log: the caller replays its own log from
+// the last published checkpoint.
+package lsm
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+var (
+	// ErrCorruption matches the errors that report damaged or missing data.
+	ErrCorruption = table.ErrCorruption
+	// ErrClosed matches the errors of operations on a closed tree.
+	ErrClosed = errors.New("tree is closed")
+)
+
+const (
+	defaultBlockCacheBytes = 8 << 20
+	defaultMaxOpenFiles    = 4096
+)
+
+// Options configures an Engine. Only FS and Directory are required.
+type Options struct {
+	FS env.FS
+	// Directory belongs to the engine alone. Open creates it.
+	Directory       string
+	BlockCacheBytes int64
+	// MaxOpenFiles bounds the tables that are open and not being read or written.
+	MaxOpenFiles int
+	Logger       *slog.Logger
+}
+
+// Engine owns the trees of one node. It is safe for concurrent use, but the calls that create,
+// replace or remove the tree of one shard must not overlap.
+type Engine struct {
+	options  Options
+	manifest *manifest.Manifest
+	tables   *table.Store
+	files    fileSet
+
+	mutex sync.Mutex
+	// trees holds each shard's latest tree, open or closed.
+	trees map[identity.ShardID]*Tree
+
+	bufferBytes                      atomic.Int64
+	flushedBytes, compactedBytes     atomic.Int64
+	checkpointCount, compactionCount atomic.Int64
+}
+
+// TreeSpec identifies a tree and gives the metadata of its next checkpoint. The engine retains its slices.
+type TreeSpec struct {
+	ShardID   identity.ShardID
+	ReplicaID identity.ReplicaID
+	Span      keyspan.Span
+	Metadata  []byte
+}
+
+func (spec *TreeSpec) makeChange(kind manifestpb.ChangeKind, gcThreshold hlc.Timestamp) *manifestpb.Change {
+	return &manifestpb.Change{Kind: kind, Checkpoint: &manifestpb.Checkpoint{
+		ShardId: uint64(spec.ShardID), ReplicaId: uint64(spec.ReplicaID), Start: spec.Span.Start, End: spec.Span.End,
+		Metadata: spec.Metadata, GcThreshold: uint64(gcThreshold),
+	}}
+}
+
+// Recovered is a shard's last published checkpoint.
+type Recovered struct {
+	ShardID   identity.ShardID
+	ReplicaID identity.ReplicaID
+	Span      keyspan.Span
+	Metadata  []byte
+	// Tree is nil if Err, which matches ErrCorruption, is set. The shard's files then remain until
+	// RemoveShard or the installation of a snapshot.
+	Tree *Tree
+	Err  error
+}
+
+// Open recovers the trees in options.Directory, and returns them in shard ID order.
+func Open(options Options) (*Engine, []Recovered, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if err := options.FS.MakeDirectory(options.Directory); err != nil {
+		return nil, nil, fmt.Errorf("create directory %s: %w", options.Directory, err)
+	}
+	engine := &Engine{options: options, trees: map[identity.ShardID]*Tree{}}
+	if err := engine.listFiles(); err != nil {
+		return nil, nil, err
+	}
+	var records []*manifestpb.Checkpoint
+	var err error
+	if engine.manifest, records, err = manifest.Open(options.FS, options.Directory); err != nil {
+		return nil, nil, err
+	}
+	engine.tables = table.NewStore(table.Options{
+		FS: options.FS, Directory: options.Directory,
+		BlockCacheBytes: cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes),
+		MaxOpenFiles:    cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles),
+	})
+	var recovered []Recovered
+	for _, record := range records {
+		tree, err := engine.recoverTree(record)
+		if err != nil && !errors.Is(err, ErrCorruption) {
+			return nil, nil, errors.Join(err, engine.Close())
+		}
+		recovered = append(recovered, Recovered{
+			identity.ShardID(record.ShardId), identity.ReplicaID(record.ReplicaId), getRecordSpan(record), record.Metadata, tree, err,
+		})
+	}
+	if err := engine.removeObsoleteFiles(); err != nil {
+		return nil, nil, errors.Join(err, engine.Close())
+	}
+	return engine, recovered, nil
+}
+
+func (engine *Engine) listFiles() error {
+	names, err := engine.options.FS.List(engine.options.Directory)
+	if err != nil {
+		return fmt.Errorf("list directory %s: %w", engine.options.Directory, err)
+	}
+	engine.files.files = map[table.Number]*tableFile{}
+	for _, name := range names {
+		if number, isTable := table.ParseFileName(name); isTable {
+			engine.files.addRecoveredFile(number)
+		}
+	}
+	if len(engine.files.files) > 0 && !slices.Contains(names, manifest.FileName) {
+		return fmt.Errorf("%w: directory %s has tables but no %s", ErrCorruption, engine.options.Directory, manifest.FileName)
+	}
+	return nil
+}
+
+func (set *fileSet) addRecoveredFile(number table.Number) *tableFile {
+	if set.files[number] == nil {
+		set.files[number] = &tableFile{number: number}
+		set.lastNumber = max(set.lastNumber, number)
+	}
+	return set.files[number]
+}
+
+func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (_ *Tree, err error) {
+	var tables []liveTable
+	for _, reference := range record.Tables {
+		file := engine.files.addRecoveredFile(table.Number(reference.Number))
+		file.erasedThrough = max(file.erasedThrough, hlc.Timestamp(record.ErasedThrough))
+		tables = append(tables, liveTable{file: file, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
+	}
+	for _, live := range tables {
+		if live.file.Table == nil {
+			if live.file.Table, err = engine.tables.OpenTable(live.file.number); err != nil {
+				return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
+			}
+		}
+	}
+	var tombstones []tombstone.Tombstone
+	for _, batch := range record.TombstoneBatches {
+		decoded, err := tombstone.Decode(batch.Encoded)
+		if err != nil {
+			// The checksum matched, so this is an unknown version, which no peer can repair.
+			return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
+		}
+		tombstones = append(tombstones, decoded...)
+	}
+	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
+}
+
+func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {
+	return (*tombstone.Index)(nil).Insert(tombstones)
+}
+
+func (engine *Engine) commitChanges(changes ...*manifestpb.Change) error {
+	err := engine.manifest.Commit(changes...)
+	if errors.Is(err, manifest.ErrFailed) {
+		engine.files.freezeFiles()
+	}
+	return err
+}
+
+func (engine *Engine) checkShardsAreNew(specs []TreeSpec) error {
+	for _, spec := range specs {
+		if spec.ShardID == 0 || engine.manifest.GetCheckpoint(uint64(spec.ShardID)) != nil {
+			return fmt.Errorf("cannot create shard %d: the ID is zero or in use", spec.ShardID)
+		}
+	}
+	return nil
+}
+
+// CreateTrees creates empty trees in one durable commit. It fails if one of the shards exists.
+func (engine *Engine) CreateTrees(specs []TreeSpec) ([]*Tree, error) {
+	if err := engine.checkShardsAreNew(specs); err != nil {
+		return nil, err
+	}
+	var staged []stagedVersion
+	for _, spec := range specs {
+		staged = append(staged, engine.stageVersion(nil, spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, 0), nil, nil))
+	}
+	if err := engine.commitVersions(staged...); err != nil {
+		return nil, err
+	}
+	var trees []*Tree
+	for _, each := range staged {
+		trees = append(trees, engine.addTree(each.version))
+	}
+	return trees, nil
+}
+
+// retireTree closes the shard's tree, if any. On return, none of its commits is in progress.
+func (engine *Engine) retireTree(shardID identity.ShardID) {
+	engine.mutex.Lock()
+	tree := engine.trees[shardID]
+	delete(engine.trees, shardID)
+	engine.mutex.Unlock()
+	if tree != nil {
+		tree.commitMutex.Lock()
+		defer tree.commitMutex.Unlock()
+		tree.Close()
+	}
+}
+
+// RemoveShard closes the shard's tree and durably removes its checkpoint, if it has them.
+func (engine *Engine) RemoveShard(shardID identity.ShardID) error {
+	engine.retireTree(shardID)
+	if engine.manifest.GetCheckpoint(uint64(shardID)) == nil {
+		return nil
+	}
+	defer engine.tryRemoveObsoleteFiles()
+	return engine.commitChanges(&manifestpb.Change{
+		Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: uint64(shardID)},
+	})
+}
+
+// GetErasedThrough returns a timestamp at which no version in any of the engine's files is hidden
+// or shadowed, or hlc.MaxTimestamp if it holds no shard. It does no I/O.
+func (engine *Engine) GetErasedThrough() hlc.Timestamp {
+	current, superseded := engine.manifest.GetErasedThrough()
+	return min(current, superseded, engine.files.getErasedThrough())
+}
+
+// Reclaim removes obsolete tables, and rewrites the manifest if its superseded checkpoints keep
+// GetErasedThrough below eraseThrough. Call it periodically.
+func (engine *Engine) Reclaim(eraseThrough hlc.Timestamp) error {
+	if err := engine.removeObsoleteFiles(); err != nil {
+		return err
+	}
+	if _, superseded := engine.manifest.GetErasedThrough(); superseded < eraseThrough {
+		return engine.manifest.Rewrite()
+	}
+	return nil
+}
+
+// EngineStats describes an engine.
+type EngineStats struct {
+	table.Stats
+	// BufferBytes is the memory of all write buffers, including those being flushed.
+	BufferBytes int64
+	// TableBytes and TableCount cover the tables of the open trees.
+	TableBytes, TableCount, TombstoneCount int64
+	// FlushedBytes and CompactedBytes count the table bytes written since Open.
+	FlushedBytes, CompactedBytes     int64
+	CheckpointCount, CompactionCount int64
+}
+
+// GetBufferBytes returns EngineStats.BufferBytes. It is one atomic load.
+func (engine *Engine) GetBufferBytes() int64 { return engine.bufferBytes.Load() }
+
+// GetStats returns the engine's counters. It visits every tree, and does no I/O.
+func (engine *Engine) GetStats() EngineStats {
+	stats := EngineStats{
+		Stats: engine.tables.GetStats(), BufferBytes: engine.bufferBytes.Load(),
+		FlushedBytes: engine.flushedBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
+		CheckpointCount: engine.checkpointCount.Load(), CompactionCount: engine.compactionCount.Load(),
+	}
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	for _, tree := range engine.trees {
+		treeStats := tree.GetStats()
+		stats.TableBytes += treeStats.TableBytes
+		stats.TableCount += int64(treeStats.TableCount)
+		stats.TombstoneCount += int64(treeStats.TombstoneCount)
+	}
+	return stats
+}
+
+// Close closes every tree and file, without publishing anything.
+func (engine *Engine) Close() error {
+	engine.files.freezeFiles()
+	engine.mutex.Lock()
+	for _, tree := range engine.trees {
+		tree.Close()
+	}
+	engine.mutex.Unlock()
+	engine.tables.Close()
+	return engine.manifest.Close()
+}

@@ -1,0 +1,196 @@
+package lsm
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+// tableFile is a file in the engine's directory. It is removed once neither the manifest nor
+// anything in memory refers to it.
+type tableFile struct {
+	// Table is nil while the file is being written, and if it is corrupt.
+	*table.Table
+	number table.Number
+
+	// fileSet.mutex guards these fields.
+	referenceCount int
+	// erasedThrough is the file's watermark while no checkpoint accounts for it.
+	erasedThrough hlc.Timestamp
+}
+
+// fileSet tracks every table file, from before its creation until its removal is durable.
+type fileSet struct {
+	mutex      sync.Mutex
+	files      map[table.Number]*tableFile
+	lastNumber table.Number
+	// isFrozen is set once the manifest's durable contents are unknown.
+	isFrozen bool
+
+	// removalMutex serializes removeObsoleteFiles.
+	removalMutex sync.Mutex
+}
+
+// allocateFile returns a new file with one reference.
+func (set *fileSet) allocateFile(erasedThrough hlc.Timestamp) *tableFile {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.lastNumber++
+	file := &tableFile{number: set.lastNumber, referenceCount: 1, erasedThrough: erasedThrough}
+	set.files[file.number] = file
+	return file
+}
+
+// acquireFile adds a reference from a version whose watermark is erasedThrough.
+func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	file.referenceCount++
+	file.erasedThrough = max(file.erasedThrough, erasedThrough)
+}
+
+func (set *fileSet) releaseFile(file *tableFile) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if file.referenceCount--; file.referenceCount < 0 {
+		panic(fmt.Sprintf("table %d has a negative reference count", file.number))
+	}
+}
+
+func (set *fileSet) freezeFiles() {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	set.isFrozen = true
+}
+
+// getErasedThrough returns the lowest watermark of any file.
+func (set *fileSet) getErasedThrough() hlc.Timestamp {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	watermark := hlc.MaxTimestamp
+	for _, file := range set.files {
+		watermark = min(watermark, file.erasedThrough)
+	}
+	return watermark
+}
+
+func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []table.Number {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.isFrozen {
+		return nil
+	}
+	var numbers []table.Number
+	for number, file := range set.files {
+		if file.referenceCount == 0 && !checkpoints.IsReferenced(number) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (engine *Engine) removeObsoleteFiles() error {
+	set := &engine.files
+	set.removalMutex.Lock()
+	defer set.removalMutex.Unlock()
+	numbers := set.listObsoleteFiles(engine.manifest)
+	if len(numbers) == 0 {
+		return nil
+	}
+	for _, number := range numbers {
+		if err := engine.tables.RemoveTable(number); err != nil {
+			return err
+		}
+	}
+	if err := engine.syncDirectory(); err != nil {
+		return err
+	}
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	maps.DeleteFunc(set.files, func(number table.Number, _ *tableFile) bool { return slices.Contains(numbers, number) })
+	return nil
+}
+
+// tryRemoveObsoleteFiles leaves errors to Reclaim, because the caller's own work is done.
+func (engine *Engine) tryRemoveObsoleteFiles() {
+	if err := engine.removeObsoleteFiles(); err != nil {
+		engine.options.Logger.Warn("cannot remove obsolete tables", "error", err)
+	}
+}
+
+func (engine *Engine) syncDirectory() error {
+	if err := engine.options.FS.SyncDirectory(engine.options.Directory); err != nil {
+		return fmt.Errorf("sync directory %s: %w", engine.options.Directory, err)
+	}
+	return nil
+}
+
+// tableBuilder writes at most one table. The file is created with the first entry.
+type tableBuilder struct {
+	engine *Engine
+	// gcThreshold is the one that the entries were filtered with.
+	gcThreshold hlc.Timestamp
+	// erasedThrough is the watermark of the entries' source.
+	erasedThrough hlc.Timestamp
+	expectedBytes int64
+
+	file   *tableFile
+	writer *table.Writer
+}
+
+func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
+	if builder.file == nil {
+		builder.file = builder.engine.files.allocateFile(builder.erasedThrough)
+		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, builder.expectedBytes); err != nil {
+			return err
+		}
+	}
+	return builder.writer.Add(entry)
+}
+
+// finishTable makes the table durable and returns it, or nothing if it has no entry.
+func (builder *tableBuilder) finishTable() (_ []liveTable, err error) {
+	if builder.file == nil {
+		return nil, nil
+	}
+	if builder.file.Table, err = builder.writer.Finish(); err != nil {
+		return nil, err
+	}
+	return []liveTable{{file: builder.file, gcThreshold: builder.gcThreshold}}, builder.engine.syncDirectory()
+}
+
+// buildTable writes the entries of filter and closes it. It polls isCancelled.
+func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func() bool) ([]liveTable, error) {
+	var err error
+	for err == nil {
+		entry := filter.nextEntry()
+		if entry == nil {
+			break
+		}
+		if err = builder.addEntry(entry); isCancelled() {
+			err = ErrClosed
+		}
+	}
+	if err = errors.Join(filter.close(), err); err != nil {
+		return nil, err
+	}
+	return builder.finishTable()
+}
+
+// releaseTable ends the builder's reference. The file is obsolete unless a version includes it.
+func (builder *tableBuilder) releaseTable() {
+	if builder.writer != nil {
+		builder.writer.Abort()
+	}
+	if builder.file != nil {
+		builder.engine.files.releaseFile(builder.file)
+	}
+	builder.file, builder.writer = nil, nil
+}

@@ -1,0 +1,180 @@
+package lsm
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// entryCursor is a table.Cursor or a bufferCursor.
+type entryCursor interface {
+	Next() *table.Entry
+	SkipHidden(interval keyspan.Span, cutoff hlc.Timestamp)
+	GetError() error
+	Close()
+}
+
+type mergeSource struct {
+	cursor entryCursor
+	entry  *table.Entry
+}
+
+// merger yields the entries of buffers and tables in one order, except those that a tombstone
+// hides. Every read, flush, compaction and snapshot applies the rule here.
+//
+// Omitting a hidden version cannot expose an older one, because that is hidden too.
+type merger struct {
+	// sources is sorted by entry, so that the first one holds the current entry.
+	sources       []mergeSource
+	bufferCursors []bufferCursor
+	tableCursors  []table.Cursor
+	tombstones    tombstone.Cursor
+	hasTombstones bool
+	isReverse     bool
+	isStarted     bool
+	err           error
+	// key and value are scratch space for the merger's user.
+	key, value []byte
+}
+
+var mergerPool = sync.Pool{New: func() any { return &merger{} }}
+
+// mergeInput selects what a merger reads.
+type mergeInput struct {
+	buffers    []*writeBuffer
+	tables     []liveTable
+	tombstones *tombstone.Index
+	span       keyspan.Span
+	// timestamp is the highest commit timestamp of the tombstones that apply.
+	timestamp hlc.Timestamp
+	mode      table.Mode
+}
+
+func resizeCursors[T any](cursors []T, count int) []T {
+	if count > cap(cursors) {
+		return make([]T, count)
+	}
+	return cursors[:count]
+}
+
+func openMerger(input *mergeInput) *merger {
+	merger := mergerPool.Get().(*merger)
+	merger.isReverse = input.mode == table.ModeReverse
+	if merger.hasTombstones = input.tombstones.GetCount() > 0; merger.hasTombstones {
+		merger.tombstones = input.tombstones.NewCursor(input.timestamp)
+	}
+	merger.bufferCursors = resizeCursors(merger.bufferCursors, len(input.buffers))
+	for index, buffer := range input.buffers {
+		merger.bufferCursors[index].open(buffer, input.span, merger.isReverse)
+		merger.addSource(&merger.bufferCursors[index])
+	}
+	merger.tableCursors = resizeCursors(merger.tableCursors, len(input.tables))
+	for index := range input.tables {
+		source := input.tables[index].file.Table
+		isNeeded := input.mode == table.ModeBulk || source.MinTimestamp <= input.timestamp
+		if isNeeded && !input.span.IsEmpty() && source.Span.Overlaps(input.span) {
+			merger.tableCursors[index].Open(source, input.span, input.mode)
+			merger.addSource(&merger.tableCursors[index])
+		}
+	}
+	return merger
+}
+
+func (merger *merger) addSource(cursor entryCursor) {
+	merger.sources = append(merger.sources, mergeSource{})
+	copy(merger.sources[1:], merger.sources)
+	merger.sources[0].cursor = cursor
+	merger.advanceFirstSource()
+}
+
+// advanceFirstSource moves the first source to its next entry, and restores the order.
+func (merger *merger) advanceFirstSource() {
+	sources := merger.sources
+	first := sources[0]
+	if first.entry = first.cursor.Next(); first.entry == nil {
+		if merger.err == nil {
+			merger.err = first.cursor.GetError()
+		}
+		merger.sources = sources[:copy(sources, sources[1:])]
+		return
+	}
+	index := 0
+	for ; index+1 < len(sources) && (sources[index+1].entry.Compare(first.entry) < 0) != merger.isReverse; index++ {
+		sources[index] = sources[index+1]
+	}
+	sources[index] = first
+}
+
+// nextEntry returns an entry that is valid until the next call, or nil at the end or after an error.
+func (merger *merger) nextEntry() *table.Entry {
+	for {
+		if merger.isStarted && len(merger.sources) > 0 {
+			merger.advanceFirstSource()
+		}
+		merger.isStarted = true
+		if len(merger.sources) == 0 || merger.err != nil {
+			return nil
+		}
+		first := &merger.sources[0]
+		if !merger.hasTombstones || !merger.tombstones.IsHidden(first.entry.Key, first.entry.Timestamp) {
+			return first.entry
+		}
+		cutoff := merger.tombstones.Seek(first.entry.Key)
+		first.cursor.SkipHidden(merger.tombstones.GetInterval(), cutoff)
+	}
+}
+
+// close returns the first error of any source.
+func (merger *merger) close() error {
+	for index := range merger.bufferCursors {
+		merger.bufferCursors[index].Close()
+	}
+	for index := range merger.tableCursors {
+		merger.tableCursors[index].Close()
+	}
+	err := merger.err
+	merger.sources, merger.tombstones, merger.isStarted, merger.err = merger.sources[:0], tombstone.Cursor{}, false, nil
+	mergerPool.Put(merger)
+	return err
+}
+
+// garbageFilter yields the entries that a read at or above a GC threshold may need.
+type garbageFilter struct {
+	*merger
+	threshold hlc.Timestamp
+	// otherMinTimestamp is the lowest timestamp in the tables that are not being merged.
+	otherMinTimestamp hlc.Timestamp
+	// isShadowing is true if merger.key has had a version at or below the threshold.
+	isShadowing bool
+}
+
+// openGarbageFilter uses input.timestamp as the threshold. otherTables are the tree's tables
+// outside input; its buffers outside input hold only versions above the threshold.
+func openGarbageFilter(input mergeInput, otherTables []liveTable) *garbageFilter {
+	input.mode = table.ModeBulk
+	filter := &garbageFilter{merger: openMerger(&input), threshold: input.timestamp, otherMinTimestamp: hlc.MaxTimestamp}
+	for _, other := range otherTables {
+		filter.otherMinTimestamp = min(filter.otherMinTimestamp, other.file.MinTimestamp)
+	}
+	return filter
+}
+
+func (filter *garbageFilter) nextEntry() *table.Entry {
+	for {
+		entry := filter.merger.nextEntry()
+		if entry == nil || entry.Timestamp > filter.threshold {
+			return entry
+		}
+		if filter.isShadowing && bytes.Equal(entry.Key, filter.key) {
+			continue
+		}
+		filter.key, filter.isShadowing = append(filter.key[:0], entry.Key...), true
+		if !entry.IsDelete || entry.Timestamp >= filter.otherMinTimestamp {
+			return entry
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// A snapshot is a checkpoint without its garbage: first the tombstones, then the entries. A chunk is
+//
+//	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | raw bytes (8) | payload
+const (
+	snapshotVersion  = 1
+	chunkHeaderBytes = 30
+
+	chunkTombstones  = 1 // The payload is a list of tombstones.
+	chunkEntries     = 2 // The payload is a sequence of records.
+	chunkLastEntries = 3
+
+	// tombstoneOverheadBytes estimates a tombstone's encoded size without its keys.
+	tombstoneOverheadBytes = 64
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// SnapshotReader streams a published checkpoint. Its methods must not overlap.
+type SnapshotReader struct {
+	base       *version
+	tombstones []tombstone.Tombstone
+	entries    *garbageFilter
+	sequence   uint64
+	isClosed   bool
+}
+
+// OpenSnapshot pins the last published checkpoint, without I/O. It returns nil after Close.
+func (tree *Tree) OpenSnapshot() *SnapshotReader {
+	view := tree.AcquireView()
+	if view == nil {
+		return nil
+	}
+	return &SnapshotReader{base: view.version}
+}
+
+// GetMetadata returns the checkpoint's metadata.
+func (reader *SnapshotReader) GetMetadata() []byte { return reader.base.record.Metadata }
+
+// GetSpan returns the checkpoint's span.
+func (reader *SnapshotReader) GetSpan() keyspan.Span { return reader.base.span }
+
+// ReadChunk returns the next chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
+func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
+	base := reader.base
+	if reader.isClosed {
+		return nil, false, errors.New("read snapshot: the reader is closed")
+	}
+	if reader.entries == nil {
+		reader.tombstones = listTombstonesAbove(base.published, base.gcThreshold)
+		reader.entries = openGarbageFilter(mergeInput{tables: base.tables, tombstones: base.published, span: base.span, timestamp: base.gcThreshold}, nil)
+	}
+	var rawBytes uint64
+	for _, live := range base.tables {
+		rawBytes += live.file.RawBytes
+	}
+	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkEntries)
+	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
+	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(base.gcThreshold))
+	chunk = binary.LittleEndian.AppendUint64(chunk, rawBytes)
+	if len(reader.tombstones) > 0 {
+		chunk = reader.appendTombstones(chunk, maxBytes)
+		chunk[5] = chunkTombstones
+	} else if chunk, isLast = reader.appendEntries(chunk, maxBytes); isLast {
+		chunk[5] = chunkLastEntries
+	}
+	if err := reader.entries.err; err != nil {
+		return nil, false, err
+	}
+	reader.sequence++
+	binary.LittleEndian.PutUint32(chunk, crc32.Checksum(chunk[4:], checksumTable))
+	return chunk, isLast, nil
+}
+
+func (reader *SnapshotReader) appendTombstones(chunk []byte, maxBytes int) []byte {
+	count := 0
+	for size := len(chunk); count < len(reader.tombstones) && (count == 0 || size < maxBytes); count++ {
+		span := reader.tombstones[count].Span
+		size += tombstoneOverheadBytes + len(span.Start) + len(span.End)
+	}
+	chunk = tombstone.AppendEncoded(chunk, reader.tombstones[:count])
+	reader.tombstones = reader.tombstones[count:]
+	return chunk
+}
+
+func (reader *SnapshotReader) appendEntries(chunk []byte, maxBytes int) (_ []byte, isLast bool) {
+	for {
+		entry := reader.entries.nextEntry()
+		if entry == nil {
+			return chunk, true
+		}
+		// Stop when another entry of this size would make the chunk grow.
+		if chunk = entry.AppendRecord(chunk); len(chunk)+entry.GetRecordSize() > maxBytes {
+			return chunk, false
+		}
+	}
+}
+
+// Close releases the checkpoint. It does no I/O, and may be called again.
+func (reader *SnapshotReader) Close() {
+	if reader.isClosed {
+		return
+	}
+	reader.isClosed = true
+	if reader.entries != nil {
+		_ = reader.entries.close() // ReadChunk has returned the error.
+	}
+	reader.base.releaseVersion()
+}
+
+// SnapshotWriter receives a snapshot. Its methods must not overlap.
+type SnapshotWriter struct {
+	spec       TreeSpec
+	builder    tableBuilder
+	tombstones []tombstone.Tombstone
+	// previous is the last entry, without its value.
+	previous   table.Entry
+	sequence   uint64
+	isComplete bool
+	err        error
+}
+
+// NewSnapshotWriter does no I/O. The caller ends the writer with Install or Abort.
+func (engine *Engine) NewSnapshotWriter(spec TreeSpec) *SnapshotWriter {
+	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine}}
+}
+
+// WriteChunk stores the next chunk of a SnapshotReader. After an error the writer can only be aborted.
+func (writer *SnapshotWriter) WriteChunk(chunk []byte) error {
+	if writer.err == nil {
+		if err := writer.decodeChunk(chunk); err != nil {
+			writer.err = fmt.Errorf("write chunk %d of a snapshot of shard %d: %w", writer.sequence, writer.spec.ShardID, err)
+		}
+		writer.sequence++
+	}
+	return writer.err
+}
+
+func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
+	if len(chunk) < chunkHeaderBytes || binary.LittleEndian.Uint32(chunk) != crc32.Checksum(chunk[4:], checksumTable) {
+		return fmt.Errorf("%w: checksum mismatch in %d bytes", ErrCorruption, len(chunk))
+	}
+	if chunk[4] != snapshotVersion {
+		return fmt.Errorf("format version %d is not supported: expected %d", chunk[4], snapshotVersion)
+	}
+	threshold := hlc.Timestamp(binary.LittleEndian.Uint64(chunk[14:]))
+	if writer.sequence == 0 {
+		writer.builder.gcThreshold, writer.builder.erasedThrough = threshold, threshold
+		writer.builder.expectedBytes = int64(binary.LittleEndian.Uint64(chunk[22:]))
+	}
+	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.builder.gcThreshold || writer.isComplete {
+		return fmt.Errorf("%w: unexpected chunk with sequence %d and GC threshold %d", ErrCorruption, sequence, threshold)
+	}
+	switch kind, payload := chunk[5], chunk[chunkHeaderBytes:]; kind {
+	case chunkTombstones:
+		tombstones, err := tombstone.Decode(payload)
+		writer.tombstones = append(writer.tombstones, tombstones...)
+		return err
+	case chunkEntries, chunkLastEntries:
+		writer.isComplete = kind == chunkLastEntries
+		return writer.writeEntries(payload)
+	default:
+		return fmt.Errorf("%w: unknown chunk kind %d", ErrCorruption, kind)
+	}
+}
+
+func (writer *SnapshotWriter) writeEntries(payload []byte) error {
+	var entry table.Entry
+	for len(payload) > 0 {
+		size := entry.DecodeRecord(payload)
+		if size == 0 || !writer.spec.Span.ContainsKey(entry.Key) || (writer.builder.file != nil && entry.Compare(&writer.previous) < 0) {
+			return fmt.Errorf("%w: a record is truncated, out of order or outside %v", ErrCorruption, writer.spec.Span)
+		}
+		if err := writer.builder.addEntry(&entry); err != nil {
+			return err
+		}
+		writer.previous = table.Entry{Key: append(writer.previous.Key[:0], entry.Key...), Timestamp: entry.Timestamp, ID: entry.ID}
+		payload = payload[size:]
+	}
+	return nil
+}
+
+// Install closes the shard's tree, if any, and atomically replaces its checkpoint, of any replica
+// ID, with the snapshot. It ends the writer, even after an error.
+func (writer *SnapshotWriter) Install() (*Tree, error) {
+	engine := writer.builder.engine
+	defer engine.tryRemoveObsoleteFiles()
+	defer writer.Abort()
+	if writer.err != nil {
+		return nil, writer.err
+	}
+	if !writer.isComplete {
+		return nil, fmt.Errorf("install a snapshot of shard %d: the last chunk is missing after %d chunks", writer.spec.ShardID, writer.sequence)
+	}
+	tables, err := writer.builder.finishTable()
+	if err != nil {
+		return nil, err
+	}
+	engine.retireTree(writer.spec.ShardID)
+	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.builder.gcThreshold)
+	change.Checkpoint.TombstoneBatches = encodeTombstones(writer.tombstones)
+	staged := engine.stageVersion(nil, change, tables, buildIndex(writer.tombstones))
+	if err := engine.commitVersions(staged); err != nil {
+		return nil, err
+	}
+	return engine.addTree(staged.version), nil
+}
+
+// Abort ends the writer. The next Engine.Reclaim removes its file. It may be called again, and after Install.
+func (writer *SnapshotWriter) Abort() {
+	writer.builder.releaseTable()
+	if writer.err == nil {
+		writer.err = fmt.Errorf("the snapshot writer of shard %d has ended", writer.spec.ShardID)
+	}
+}

@@ -1,0 +1,197 @@
+package lsm
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// Tree stores one replica. Put, Delete, AddTombstones, BeginCheckpoint and Split belong to its
+// writer, and must not overlap. The other methods are safe for concurrent use.
+//
+// Every version and tombstone that the writer adds must be above the GC threshold of the last
+// checkpoint that it began.
+type Tree struct {
+	engine    *Engine
+	shardID   identity.ShardID
+	replicaID identity.ReplicaID
+	// active is the last of view.buffers. Only the writer uses the field.
+	active *writeBuffer
+
+	// commitMutex is held from reading the version that a change builds on until its successor is
+	// installed. It is taken before mutex.
+	commitMutex sync.Mutex
+	// tombstoneMutex is held while view.tombstones is recomputed. It is taken before mutex.
+	tombstoneMutex sync.Mutex
+	// unpublished holds the tombstones that were added after the published checkpoint began.
+	unpublished []tombstone.Tombstone
+
+	mutex sync.Mutex
+	// view is nil after Close. The tree holds one reference to its version.
+	view *View
+	// bufferBytes is the tree's share of Engine.bufferBytes.
+	bufferBytes int64
+
+	isClosed, isCompacting atomic.Bool
+	splitCount             atomic.Int64
+}
+
+// addTree takes over the reference to current.
+func (engine *Engine) addTree(current *version) *Tree {
+	tree := &Tree{engine: engine, shardID: identity.ShardID(current.record.ShardId), replicaID: identity.ReplicaID(current.record.ReplicaId), active: &writeBuffer{}}
+	tree.view = &View{version: current, buffers: []*writeBuffer{tree.active}, tombstones: current.published}
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	engine.trees[tree.shardID] = tree
+	return tree
+}
+
+// GetReplicaID returns the replica that the tree was created for.
+func (tree *Tree) GetReplicaID() identity.ReplicaID { return tree.replicaID }
+
+// Put adds a version of key, and copies key and value. id is zero except for cross-shard versions.
+func (tree *Tree) Put(key, value []byte, timestamp hlc.Timestamp, id tombstone.RequestID) {
+	tree.addEntry(&table.Entry{Key: key, Value: value, Timestamp: timestamp, ID: id})
+}
+
+// Delete adds a point delete of key, and copies key. id is zero except for cross-shard versions.
+func (tree *Tree) Delete(key []byte, timestamp hlc.Timestamp, id tombstone.RequestID) {
+	tree.addEntry(&table.Entry{Key: key, Timestamp: timestamp, ID: id, IsDelete: true})
+}
+
+func (tree *Tree) addEntry(entry *table.Entry) {
+	if growth := tree.active.addEntry(entry); growth != 0 {
+		tree.mutex.Lock()
+		defer tree.mutex.Unlock()
+		if tree.view != nil {
+			tree.addBufferBytes(growth)
+		}
+	}
+}
+
+func (tree *Tree) addBufferBytes(delta int64) {
+	tree.bufferBytes += delta
+	tree.engine.bufferBytes.Add(delta)
+}
+
+// AddTombstones adds range tombstones, and copies them.
+func (tree *Tree) AddTombstones(tombstones []tombstone.Tombstone) {
+	if len(tombstones) == 0 {
+		return
+	}
+	tree.tombstoneMutex.Lock()
+	defer tree.tombstoneMutex.Unlock()
+	view := tree.peekView()
+	if view == nil {
+		return
+	}
+	firstIndex := len(tree.unpublished)
+	for _, added := range tombstones {
+		bounds := append(append(make([]byte, 0, len(added.Span.Start)+len(added.Span.End)), added.Span.Start...), added.Span.End...)
+		length := len(added.Span.Start)
+		added.Span.Start, added.Span.End = bounds[:length:length], bounds[length:]
+		tree.unpublished = append(tree.unpublished, added)
+	}
+	index := view.tombstones.Insert(tree.unpublished[firstIndex:])
+	tree.updateView(func(next *View) { next.tombstones = index })
+}
+
+// updateView replaces the view with a modified copy, unless the tree is closed.
+func (tree *Tree) updateView(modify func(next *View)) {
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	if tree.view != nil {
+		next := *tree.view
+		modify(&next)
+		tree.view = &next
+	}
+}
+
+// installVersion takes over the reference to current, which holds the first flushedCount buffers.
+// If tombstones is not nil, it replaces the view's. The caller holds commitMutex.
+func (tree *Tree) installVersion(current *version, flushedCount int, tombstones **tombstone.Index) {
+	released := current
+	tree.updateView(func(next *View) {
+		released, next.version = next.version, current
+		for _, buffer := range next.buffers[:flushedCount] {
+			tree.addBufferBytes(-buffer.memoryBytes)
+		}
+		next.buffers = append([]*writeBuffer(nil), next.buffers[flushedCount:]...)
+		if tombstones != nil {
+			next.tombstones = *tombstones
+		}
+	})
+	released.releaseVersion()
+}
+
+// peekView returns the view, or nil, without pinning its files.
+func (tree *Tree) peekView() *View {
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	return tree.view
+}
+
+// AcquireView returns a view that the caller must release, or nil after Close.
+func (tree *Tree) AcquireView() *View {
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	if tree.view != nil {
+		tree.view.acquireVersion()
+	}
+	return tree.view
+}
+
+// TreeStats describes a tree.
+type TreeStats struct {
+	// BufferBytes is the memory of the write buffers, including those being flushed.
+	BufferBytes int64
+	// TableBytes estimates the table bytes within the tree's span.
+	TableBytes int64
+	// GarbageBytes estimates the table bytes that are hidden at GCThreshold or outside the span.
+	GarbageBytes               int64
+	TableCount, TombstoneCount int
+	// GCThreshold is that of the last published checkpoint.
+	GCThreshold hlc.Timestamp
+}
+
+// GetStats returns zeros after Close. It does no I/O.
+func (tree *Tree) GetStats() TreeStats {
+	tree.mutex.Lock()
+	view, bufferBytes := tree.view, tree.bufferBytes
+	tree.mutex.Unlock()
+	if view == nil {
+		return TreeStats{}
+	}
+	stats := TreeStats{BufferBytes: bufferBytes, TableCount: len(view.tables), TombstoneCount: view.tombstones.GetCount(), GCThreshold: view.gcThreshold}
+	for _, live := range view.tables {
+		stats.TableBytes += live.spanBytes
+		stats.GarbageBytes += live.garbageBytes
+	}
+	return stats
+}
+
+// GetErasedThrough returns a timestamp at which no version in the tree's tables is hidden or
+// shadowed, or zero after Close. It is at most the published GC threshold.
+func (tree *Tree) GetErasedThrough() hlc.Timestamp {
+	if view := tree.peekView(); view != nil {
+		return view.getErasedThrough()
+	}
+	return 0
+}
+
+// Close discards what is not published and cancels flushes and compactions. Acquired views stay
+// valid, and the checkpoint stays on disk. It does no I/O, and may be called again.
+func (tree *Tree) Close() {
+	tree.isClosed.Store(true)
+	tree.mutex.Lock()
+	defer tree.mutex.Unlock()
+	if tree.view != nil {
+		tree.view.releaseVersion()
+		tree.view = nil
+		tree.addBufferBytes(-tree.bufferBytes)
+	}
+}

@@ -1,0 +1,180 @@
+package lsm
+
+import (
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// version is a published checkpoint in memory. It is immutable, and pins its tables.
+//
+// Every entry and tombstone of the tree that is not in the version is above gcThreshold.
+type version struct {
+	engine         *Engine
+	referenceCount atomic.Int64
+
+	record      *manifestpb.Checkpoint
+	span        keyspan.Span
+	gcThreshold hlc.Timestamp
+	// tables is ordered by age, but a later table may hold earlier timestamps.
+	tables []liveTable
+	// published holds the checkpoint's tombstones, and perhaps some that were dropped.
+	published *tombstone.Index
+}
+
+// liveTable is a version's reference to a table, which may extend beyond the version's span.
+type liveTable struct {
+	file *tableFile
+	// gcThreshold is the threshold that the table was written with.
+	gcThreshold hlc.Timestamp
+	// spanBytes estimates the file bytes within the version's span, and garbageBytes those that are
+	// outside it or hidden at the version's threshold.
+	spanBytes, garbageBytes int64
+}
+
+func (current *version) acquireVersion() { current.referenceCount.Add(1) }
+
+func (current *version) releaseVersion() {
+	if current.referenceCount.Add(-1) == 0 {
+		for _, live := range current.tables {
+			current.engine.files.releaseFile(live.file)
+		}
+	}
+}
+
+func (current *version) getErasedThrough() hlc.Timestamp {
+	return hlc.Timestamp(current.record.ErasedThrough)
+}
+
+// makeVersion returns a version with one reference. It copies tables, whose files the caller has pinned.
+func (engine *Engine) makeVersion(record *manifestpb.Checkpoint, tables []liveTable, tombstones *tombstone.Index) *version {
+	result := &version{
+		engine: engine, record: record, span: getRecordSpan(record), gcThreshold: hlc.Timestamp(record.GcThreshold), published: tombstones,
+	}
+	result.referenceCount.Store(1)
+	for _, live := range tables {
+		engine.files.acquireFile(live.file, result.getErasedThrough())
+		result.tables = append(result.tables, result.estimateBytes(live))
+	}
+	return result
+}
+
+func getRecordSpan(record *manifestpb.Checkpoint) keyspan.Span {
+	return keyspan.Span{Start: record.Start, End: record.End}
+}
+
+func (current *version) estimateBytes(live liveTable) liveTable {
+	samples := live.file.Samples
+	cursor := current.published.NewCursor(current.gcThreshold)
+	var spanCount, liveCount int64
+	for _, sample := range samples {
+		if current.span.ContainsKey(sample.Key) {
+			spanCount++
+			if sample.Timestamp > current.gcThreshold || !cursor.IsHidden(sample.Key, sample.Timestamp) {
+				liveCount++
+			}
+		}
+	}
+	live.spanBytes = live.file.FileBytes * spanCount / int64(len(samples))
+	live.garbageBytes = live.file.FileBytes - live.file.FileBytes*liveCount/int64(len(samples))
+	return live
+}
+
+// isWhollyHidden reports whether tombstones hide, at threshold, every entry of the table in span.
+func (live liveTable) isWhollyHidden(span keyspan.Span, tombstones *tombstone.Index, threshold hlc.Timestamp) bool {
+	overlap := span.Intersect(live.file.Span)
+	return overlap.IsEmpty() || (live.file.MaxTimestamp < threshold && live.garbageBytes == live.file.FileBytes &&
+		tombstone.CoversVersion(tombstones.GetMinCutoff(overlap, threshold), live.file.MaxTimestamp))
+}
+
+// stagedVersion is a manifest change and the version that it leads to.
+type stagedVersion struct {
+	change  *manifestpb.Change
+	version *version
+}
+
+// stageVersion completes change with tables and the watermarks that follow from them. previous
+// is the checkpoint that the tables derive from, or nil.
+func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *manifestpb.Change, tables []liveTable, tombstones *tombstone.Index) stagedVersion {
+	update := change.Checkpoint
+	for _, live := range tables {
+		update.Tables = append(update.Tables, &manifestpb.Table{Number: uint64(live.file.Number), GcThreshold: uint64(live.gcThreshold)})
+	}
+	merged := manifest.MergeChange(previous, change)
+	droppedThrough := max(computeDroppedThrough(merged, tables), hlc.Timestamp(previous.GetTombstonesDroppedThrough()))
+	update.TombstonesDroppedThrough = uint64(droppedThrough)
+	// What was erased stays erased, because later writes are above the threshold.
+	update.ErasedThrough = max(previous.GetErasedThrough(), update.ErasedThrough,
+		uint64(min(droppedThrough, computeUnshadowedThrough(getRecordSpan(merged), tables))))
+	return stagedVersion{change, engine.makeVersion(manifest.MergeChange(previous, change), tables, tombstones)}
+}
+
+// computeDroppedThrough returns the highest timestamp, at most the GC threshold, such that no
+// tombstone that committed at or below it covers an entry of tables.
+func computeDroppedThrough(record *manifestpb.Checkpoint, tables []liveTable) hlc.Timestamp {
+	// A tombstone covers nothing in a table if it was applied when the table was written, or if it
+	// committed at or below the table's oldest entry.
+	appliedThrough := hlc.MaxTimestamp
+	for _, live := range tables {
+		appliedThrough = min(appliedThrough, max(live.gcThreshold, live.file.MinTimestamp))
+	}
+	result := hlc.Timestamp(record.GcThreshold)
+	for _, batch := range record.TombstoneBatches {
+		if hlc.Timestamp(batch.MaxCommit) > appliedThrough {
+			result = min(result, max(appliedThrough, hlc.Timestamp(batch.MinCommit).Add(-1)))
+		}
+	}
+	return result
+}
+
+// computeUnshadowedThrough returns a timestamp at which the files of tables hold no shadowed
+// version, no point delete, and nothing outside span, of which this tree knows nothing.
+func computeUnshadowedThrough(span keyspan.Span, tables []liveTable) hlc.Timestamp {
+	firstGarbage := hlc.MaxTimestamp
+	for index, live := range tables {
+		firstGarbage = min(firstGarbage, live.file.GarbageTimestamp)
+		if !span.ContainsSpan(live.file.Span) {
+			firstGarbage = min(firstGarbage, live.file.MinTimestamp)
+		}
+		for _, other := range tables[:index] {
+			if other.file.Span.Overlaps(live.file.Span) {
+				firstGarbage = min(firstGarbage, max(live.file.MinTimestamp, other.file.MinTimestamp))
+			}
+		}
+	}
+	return firstGarbage.Add(-1)
+}
+
+// commitVersions publishes staged in one manifest commit. After an error it releases the versions.
+func (engine *Engine) commitVersions(staged ...stagedVersion) error {
+	var changes []*manifestpb.Change
+	for _, each := range staged {
+		changes = append(changes, each.change)
+	}
+	err := engine.commitChanges(changes...)
+	if err != nil {
+		for _, each := range staged {
+			each.version.releaseVersion()
+		}
+	}
+	return err
+}
+
+// encodeTombstones returns no batch for no tombstones.
+func encodeTombstones(tombstones []tombstone.Tombstone) []*manifestpb.TombstoneBatch {
+	if len(tombstones) == 0 {
+		return nil
+	}
+	batch := &manifestpb.TombstoneBatch{
+		Encoded: tombstone.AppendEncoded(nil, tombstones), Count: uint64(len(tombstones)), MinCommit: uint64(hlc.MaxTimestamp),
+	}
+	for index := range tombstones {
+		batch.MinCommit = min(batch.MinCommit, uint64(tombstones[index].Commit))
+		batch.MaxCommit = max(batch.MaxCommit, uint64(tombstones[index].Commit))
+	}
+	return []*manifestpb.TombstoneBatch{batch}
+}

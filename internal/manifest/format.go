@@ -1,0 +1,158 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+// The file is a sequence of frames, each written by one write and one sync:
+//
+//	magic (4) | version (4) | offset (8) | payload length (8) | payload CRC-32C (4) | header CRC-32C (4) | Edit
+const (
+	frameMagic       = "TMMF"
+	formatVersion    = 1
+	frameHeaderBytes = 32
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func encodeFrame(changes []*manifestpb.Change, offset int64) ([]byte, error) {
+	edit := manifestpb.Edit{Changes: changes}
+	frame := make([]byte, frameHeaderBytes+edit.SizeVT())
+	payload := frame[frameHeaderBytes:]
+	if _, err := edit.MarshalToSizedBufferVT(payload); err != nil {
+		return nil, fmt.Errorf("encode manifest edit: %w", err)
+	}
+	header := binary.LittleEndian.AppendUint32(append(frame[:0], frameMagic...), formatVersion)
+	header = binary.LittleEndian.AppendUint64(header, uint64(offset))
+	header = binary.LittleEndian.AppendUint64(header, uint64(len(payload)))
+	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(payload, checksumTable))
+	binary.LittleEndian.PutUint32(frame[len(header):], crc32.Checksum(header, checksumTable))
+	return frame, nil
+}
+
+func hasHeaderAt(data []byte, offset int) bool {
+	header := data[offset:]
+	return len(header) >= frameHeaderBytes && string(header[:4]) == frameMagic &&
+		binary.LittleEndian.Uint64(header[8:]) == uint64(offset) &&
+		binary.LittleEndian.Uint32(header[28:]) == crc32.Checksum(header[:28], checksumTable)
+}
+
+// getPayloadAt returns false if no intact frame starts at offset.
+func getPayloadAt(data []byte, offset int) ([]byte, bool) {
+	if !hasHeaderAt(data, offset) {
+		return nil, false
+	}
+	header, rest := data[offset:], data[offset+frameHeaderBytes:]
+	length := binary.LittleEndian.Uint64(header[16:])
+	if length > uint64(len(rest)) {
+		return nil, false
+	}
+	return rest[:length], crc32.Checksum(rest[:length], checksumTable) == binary.LittleEndian.Uint32(header[24:])
+}
+
+// Decode returns the checkpoints in the contents of a manifest file, ordered by shard ID. It
+// ignores a damaged last frame, which is a commit that a crash interrupted.
+func Decode(data []byte) ([]*manifestpb.Checkpoint, error) {
+	checkpoints := checkpointSet{}
+	offset := 0
+	for {
+		payload, isIntact := getPayloadAt(data, offset)
+		if !isIntact {
+			break
+		}
+		if version := binary.LittleEndian.Uint32(data[offset+4:]); version != formatVersion {
+			return nil, fmt.Errorf("read manifest: format version %d is not supported: expected %d", version, formatVersion)
+		}
+		if err := checkpoints.applyPayload(payload); err != nil {
+			return nil, fmt.Errorf("read manifest: %w: frame at offset %d: %w", table.ErrCorruption, offset, err)
+		}
+		offset += frameHeaderBytes + len(payload)
+	}
+	// The first frame is synced before the file gets its name, and each frame before the next starts.
+	isCorrupt := offset == 0
+	for later := offset + 1; later < len(data) && !isCorrupt; later++ {
+		isCorrupt = hasHeaderAt(data, later)
+	}
+	if isCorrupt {
+		return nil, fmt.Errorf("read manifest: %w: checksum mismatch in the frame at offset %d", table.ErrCorruption, offset)
+	}
+	return checkpoints.listCheckpoints(), nil
+}
+
+// checkpointSet maps shard IDs to immutable checkpoints.
+type checkpointSet map[uint64]*manifestpb.Checkpoint
+
+func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
+	var checkpoints []*manifestpb.Checkpoint
+	for _, shardID := range slices.Sorted(maps.Keys(set)) {
+		checkpoints = append(checkpoints, set[shardID])
+	}
+	return checkpoints
+}
+
+func (set checkpointSet) applyPayload(payload []byte) error {
+	var edit manifestpb.Edit
+	if err := edit.UnmarshalVT(payload); err != nil {
+		return err
+	}
+	for _, change := range edit.Changes {
+		if err := set.applyChange(change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (set checkpointSet) applyChange(change *manifestpb.Change) error {
+	shardID := change.GetCheckpoint().GetShardId()
+	previous := set[shardID]
+	switch kind := change.Kind; {
+	case shardID == 0:
+		return fmt.Errorf("change %v has no shard ID", kind)
+	case kind == manifestpb.ChangeKind_CHANGE_KIND_REMOVE:
+		delete(set, shardID)
+	case kind == manifestpb.ChangeKind_CHANGE_KIND_REPLACE,
+		previous != nil && (kind == manifestpb.ChangeKind_CHANGE_KIND_ADVANCE || kind == manifestpb.ChangeKind_CHANGE_KIND_COMPACT):
+		set[shardID] = MergeChange(previous, change)
+	default:
+		return fmt.Errorf("change %v does not apply to shard %d", kind, shardID)
+	}
+	return nil
+}
+
+// MergeChange returns the checkpoint that results from applying change, which is no removal, to previous.
+func MergeChange(previous *manifestpb.Checkpoint, change *manifestpb.Change) *manifestpb.Checkpoint {
+	update, base := change.Checkpoint, change.Checkpoint
+	if change.Kind == manifestpb.ChangeKind_CHANGE_KIND_COMPACT {
+		base = previous
+	}
+	var batches []*manifestpb.TombstoneBatch
+	if change.Kind != manifestpb.ChangeKind_CHANGE_KIND_REPLACE {
+		batches = previous.TombstoneBatches
+	}
+	return &manifestpb.Checkpoint{
+		ShardId: base.ShardId, ReplicaId: base.ReplicaId, Start: base.Start, End: base.End,
+		Metadata: base.Metadata, GcThreshold: base.GcThreshold,
+		Tables: update.Tables, ErasedThrough: update.ErasedThrough, TombstonesDroppedThrough: update.TombstonesDroppedThrough,
+		TombstoneBatches: slices.DeleteFunc(slices.Concat(batches, update.TombstoneBatches), func(batch *manifestpb.TombstoneBatch) bool {
+			return batch.MaxCommit <= update.TombstonesDroppedThrough
+		}),
+	}
+}
+
+// getErasedThrough returns the lowest watermark of the set's checkpoints.
+func (set checkpointSet) getErasedThrough() hlc.Timestamp {
+	watermark := hlc.MaxTimestamp
+	for _, checkpoint := range set {
+		watermark = min(watermark, hlc.Timestamp(checkpoint.ErasedThrough))
+	}
+	return watermark
+}

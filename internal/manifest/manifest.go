@@ -1,0 +1,266 @@
+// Package manifest keeps the last checkpoint of every replica on a node, in one append-only,
+// group-committed file.
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+const (
+	// FileName is the manifest's name in its directory.
+	FileName          = "MANIFEST"
+	temporaryFileName = "MANIFEST.tmp"
+
+	// The file is rewritten once it exceeds both minRewriteBytes and rewriteRatio times its
+	// size after the last rewrite.
+	minRewriteBytes = 4 << 20
+	rewriteRatio    = 4
+)
+
+// ErrFailed matches the errors of a manifest whose durable contents are unknown. It accepts no
+// more commits, and no table may be removed until it has been opened again.
+var ErrFailed = errors.New("manifest has failed")
+
+// Manifest is safe for concurrent use.
+type Manifest struct {
+	fs        env.FS
+	directory string
+
+	// fileMutex is held during I/O. It guards the fields below, and is taken before stateMutex.
+	fileMutex    sync.Mutex
+	file         env.File
+	size         int64
+	rewriteBytes int64
+	failure      error
+
+	// stateMutex guards the fields below. Changing any but waiting needs fileMutex too.
+	stateMutex      sync.Mutex
+	waiting         *commitGroup
+	checkpoints     checkpointSet
+	referenceCounts map[table.Number]int
+	// supersededThrough is the lowest GC threshold among the superseded checkpoints in the
+	// file. Their metadata may hold the values of prepared writes above it.
+	supersededThrough hlc.Timestamp
+}
+
+// commitGroup is the set of commits that share one frame.
+type commitGroup struct {
+	changes []*manifestpb.Change
+	isDone  bool
+	err     error
+}
+
+// Open reads the manifest in directory, or creates an empty one, and returns its checkpoints
+// in shard ID order. They are durable on return, and must not be modified.
+func Open(fileSystem env.FS, directory string) (*Manifest, []*manifestpb.Checkpoint, error) {
+	checkpoints, err := ReadFile(fileSystem, filepath.Join(directory, FileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, err
+	}
+	manifest := &Manifest{fs: fileSystem, directory: directory, checkpoints: checkpointSet{}, referenceCounts: map[table.Number]int{}}
+	for _, checkpoint := range checkpoints {
+		manifest.checkpoints[checkpoint.ShardId] = checkpoint
+		manifest.countReferences(checkpoint, 1)
+	}
+	// Rewriting drops a torn frame, and makes an intact but unsynced one durable.
+	if err := manifest.Rewrite(); err != nil {
+		return nil, nil, err
+	}
+	return manifest, checkpoints, nil
+}
+
+// ReadFile returns the checkpoints in the manifest at path without modifying it.
+func ReadFile(fileSystem env.FS, path string) ([]*manifestpb.Checkpoint, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("open manifest: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	size, err := file.GetSize()
+	if err != nil {
+		return nil, fmt.Errorf("read manifest: %w", err)
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(io.NewSectionReader(file, 0, size), data); err != nil {
+		return nil, fmt.Errorf("read manifest: %w", err)
+	}
+	return Decode(data)
+}
+
+// Commit applies changes atomically and durably, and retains them. After an error that does not
+// match ErrFailed they have no effect. The changes of one shard must be committed one at a time.
+func (manifest *Manifest) Commit(changes ...*manifestpb.Change) error {
+	manifest.stateMutex.Lock()
+	if manifest.waiting == nil {
+		manifest.waiting = &commitGroup{}
+	}
+	group := manifest.waiting
+	group.changes = append(group.changes, changes...)
+	manifest.stateMutex.Unlock()
+
+	manifest.fileMutex.Lock()
+	defer manifest.fileMutex.Unlock()
+	if group.isDone {
+		return group.err
+	}
+	manifest.stateMutex.Lock()
+	manifest.waiting = nil
+	manifest.stateMutex.Unlock()
+	group.isDone, group.err = true, manifest.appendFrame(group.changes)
+	if group.err == nil {
+		manifest.applyChanges(group.changes)
+	}
+	return group.err
+}
+
+func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
+	if manifest.failure != nil {
+		return manifest.failure
+	}
+	if manifest.size > manifest.rewriteBytes {
+		// On a full disk, appending may still succeed and free space.
+		if err := manifest.rewriteFile(); errors.Is(err, ErrFailed) {
+			return err
+		}
+	}
+	frame, err := encodeFrame(changes, manifest.size)
+	if err != nil {
+		return err
+	}
+	if _, err := manifest.file.WriteAt(frame, manifest.size); err != nil {
+		if undoErr := errors.Join(manifest.file.Truncate(manifest.size), manifest.file.Sync()); undoErr != nil {
+			return manifest.recordFailure(undoErr)
+		}
+		return fmt.Errorf("append to manifest: %w", err)
+	}
+	if err := manifest.file.Sync(); err != nil {
+		return manifest.recordFailure(err)
+	}
+	manifest.size += int64(len(frame))
+	return nil
+}
+
+// recordFailure hides the cause from errors.Is, so that callers do not retry after ENOSPC.
+func (manifest *Manifest) recordFailure(cause error) error {
+	manifest.failure = fmt.Errorf("%w: %s", ErrFailed, cause.Error())
+	return manifest.failure
+}
+
+func (manifest *Manifest) applyChanges(changes []*manifestpb.Change) {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	for _, change := range changes {
+		shardID := change.Checkpoint.ShardId
+		previous := manifest.checkpoints[shardID]
+		if err := manifest.checkpoints.applyChange(change); err != nil {
+			panic(err)
+		}
+		manifest.countReferences(manifest.checkpoints[shardID], 1)
+		manifest.countReferences(previous, -1)
+		if previous != nil && change.Kind != manifestpb.ChangeKind_CHANGE_KIND_COMPACT {
+			manifest.supersededThrough = min(manifest.supersededThrough, hlc.Timestamp(previous.GcThreshold))
+		}
+	}
+}
+
+func (manifest *Manifest) countReferences(checkpoint *manifestpb.Checkpoint, delta int) {
+	for _, reference := range checkpoint.GetTables() {
+		number := table.Number(reference.Number)
+		if manifest.referenceCounts[number] += delta; manifest.referenceCounts[number] == 0 {
+			delete(manifest.referenceCounts, number)
+		}
+	}
+}
+
+// Rewrite replaces the file with one that holds only the current checkpoints.
+func (manifest *Manifest) Rewrite() error {
+	manifest.fileMutex.Lock()
+	defer manifest.fileMutex.Unlock()
+	if manifest.failure != nil {
+		return manifest.failure
+	}
+	return manifest.rewriteFile()
+}
+
+func (manifest *Manifest) rewriteFile() error {
+	var changes []*manifestpb.Change
+	for _, checkpoint := range manifest.checkpoints.listCheckpoints() {
+		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
+	}
+	frame, err := encodeFrame(changes, 0)
+	if err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(manifest.directory, temporaryFileName)
+	file, err := manifest.fs.Create(temporaryPath)
+	if err != nil {
+		return fmt.Errorf("rewrite manifest: %w", err)
+	}
+	if _, err = file.WriteAt(frame, 0); err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		// A file that remains is overwritten by the rewrite that next raises the watermark.
+		_, _ = file.Close(), manifest.fs.Remove(temporaryPath)
+		return fmt.Errorf("rewrite manifest: %w", err)
+	}
+	if manifest.file != nil {
+		_ = manifest.file.Close() // Every write to it was synced.
+	}
+	manifest.file, manifest.size = file, int64(len(frame))
+	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.size)
+	if err = manifest.fs.Rename(temporaryPath, filepath.Join(manifest.directory, FileName)); err == nil {
+		err = manifest.fs.SyncDirectory(manifest.directory)
+	}
+	if err != nil {
+		return manifest.recordFailure(err)
+	}
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	manifest.supersededThrough = hlc.MaxTimestamp
+	return nil
+}
+
+// GetCheckpoint returns the shard's checkpoint, or nil. It must not be modified.
+func (manifest *Manifest) GetCheckpoint(shardID uint64) *manifestpb.Checkpoint {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	return manifest.checkpoints[shardID]
+}
+
+// IsReferenced reports whether a checkpoint includes the table.
+func (manifest *Manifest) IsReferenced(number table.Number) bool {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	return manifest.referenceCounts[number] > 0
+}
+
+// GetErasedThrough returns the lowest erasure watermark of the current checkpoints, and that of
+// the superseded ones, which Rewrite removes. It does no I/O.
+func (manifest *Manifest) GetErasedThrough() (current, superseded hlc.Timestamp) {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	return manifest.checkpoints.getErasedThrough(), manifest.supersededThrough
+}
+
+// Close closes the file. Later commits fail.
+func (manifest *Manifest) Close() error {
+	manifest.fileMutex.Lock()
+	defer manifest.fileMutex.Unlock()
+	if manifest.file == nil {
+		return nil
+	}
+	file := manifest.file
+	manifest.file, manifest.failure = nil, fmt.Errorf("%w: it is closed", ErrFailed)
+	return file.Close()
+}

@@ -1,0 +1,43 @@
+// Package table stores immutable sorted runs of versions, one file each.
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// ErrCorruption matches the errors that report a damaged or missing file.
+var ErrCorruption = errors.New("stored data is corrupt")
+
+// Entry is one version of a key.
+type Entry struct {
+	Key, Value []byte
+	Timestamp  hlc.Timestamp
+	// ID orders the versions of a key that share a timestamp. Only cross-shard versions have one.
+	ID tombstone.RequestID
+	// IsDelete marks a point delete, which has no value.
+	IsDelete bool
+}
+
+// HasID reports whether the entry has a request ID.
+func (entry *Entry) HasID() bool { return entry.ID != tombstone.RequestID{} }
+
+// Compare defines the order of entries: by ascending key, then newest version first.
+func (entry *Entry) Compare(other *Entry) int {
+	if order := bytes.Compare(entry.Key, other.Key); order != 0 {
+		return order
+	}
+	return entry.CompareVersions(other)
+}
+
+// CompareVersions is Compare for two entries with the same key.
+func (entry *Entry) CompareVersions(other *Entry) int {
+	if entry.Timestamp != other.Timestamp {
+		return cmp.Compare(other.Timestamp, entry.Timestamp)
+	}
+	return other.ID.Compare(entry.ID)
+}

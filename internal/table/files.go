@@ -1,0 +1,140 @@
+package table
+
+import (
+	"container/list"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+const fileSuffix = ".table"
+
+// Number identifies a table file within its directory.
+type Number uint64
+
+// GetFileName returns the name of the table's file.
+func (number Number) GetFileName() string { return fmt.Sprintf("%08d%s", uint64(number), fileSuffix) }
+
+// ParseFileName is the inverse of GetFileName.
+func ParseFileName(name string) (Number, bool) {
+	digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+	number, err := strconv.ParseUint(digits, 10, 64)
+	return Number(number), hasSuffix && err == nil
+}
+
+// fileCache keeps at most capacity files open, besides those that are being read.
+type fileCache struct {
+	fs        env.FS
+	directory string
+	capacity  int
+
+	mutex   sync.Mutex
+	files   map[Number]*openFile
+	recency list.List // Of *openFile, most recently used first.
+}
+
+type openFile struct {
+	env.File
+	number         Number
+	element        *list.Element
+	referenceCount int // One for the cache and one for each read in progress.
+}
+
+func (cache *fileCache) getPath(number Number) string {
+	return filepath.Join(cache.directory, number.GetFileName())
+}
+
+func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if file := cache.files[number]; file != nil {
+		cache.recency.MoveToFront(file.element)
+		file.referenceCount++
+		return file, nil
+	}
+	handle, err := cache.fs.Open(cache.getPath(number))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, makeCorruptionError(number, "file %s is missing", cache.getPath(number))
+	} else if err != nil {
+		return nil, fmt.Errorf("open table %d: %w", number, err)
+	}
+	file := &openFile{File: handle, number: number, referenceCount: 2}
+	file.element = cache.recency.PushFront(file)
+	cache.files[number] = file
+	if len(cache.files) > cache.capacity {
+		cache.evictLocked(cache.recency.Back().Value.(*openFile))
+	}
+	return file, nil
+}
+
+func (cache *fileCache) releaseFile(file *openFile) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	file.releaseLocked()
+}
+
+func (file *openFile) releaseLocked() {
+	if file.referenceCount--; file.referenceCount == 0 {
+		_ = file.Close() // The handle was only read.
+	}
+}
+
+func (cache *fileCache) evictLocked(file *openFile) {
+	delete(cache.files, file.number)
+	cache.recency.Remove(file.element)
+	file.releaseLocked()
+}
+
+func (cache *fileCache) evictFile(number Number) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if file := cache.files[number]; file != nil {
+		cache.evictLocked(file)
+	}
+}
+
+func (cache *fileCache) evictAll() {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for cache.recency.Len() > 0 {
+		cache.evictLocked(cache.recency.Back().Value.(*openFile))
+	}
+}
+
+// readAt fills destination. A file that ends too early is corrupt.
+func (cache *fileCache) readAt(number Number, destination []byte, offset int64) error {
+	file, err := cache.acquireFile(number)
+	if err != nil {
+		return err
+	}
+	defer cache.releaseFile(file)
+	count, err := file.ReadAt(destination, offset)
+	switch {
+	case count == len(destination):
+		return nil
+	case errors.Is(err, io.EOF):
+		return makeCorruptionError(number, "file ends within the %d bytes at offset %d", len(destination), offset)
+	default:
+		return fmt.Errorf("read table %d at offset %d: %w", number, offset, err)
+	}
+}
+
+func (cache *fileCache) getSize(number Number) (int64, error) {
+	file, err := cache.acquireFile(number)
+	if err != nil {
+		return 0, err
+	}
+	defer cache.releaseFile(file)
+	return file.GetSize()
+}
+
+func makeCorruptionError(number Number, format string, arguments ...any) error {
+	return fmt.Errorf("read table %d: %w: %s", number, ErrCorruption, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,93 @@
+package table
+
+import (
+	"bytes"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	maxSampleCount  = 128
+	minSampleStride = 256
+)
+
+// Properties summarizes a table's entries.
+type Properties struct {
+	// Span is the narrowest span that holds every key.
+	Span                       keyspan.Span
+	MinTimestamp, MaxTimestamp hlc.Timestamp
+	// GarbageTimestamp is the lowest timestamp of a point delete or of a version that shadows
+	// another in this table, or hlc.MaxTimestamp if there is none.
+	GarbageTimestamp hlc.Timestamp
+	EntryCount       uint64
+	// RawBytes is the length of all keys and values.
+	RawBytes uint64
+	// Samples are entries at equal distances in raw bytes, in order. There is at least one.
+	Samples []Sample
+}
+
+// Sample identifies one entry of a table.
+type Sample struct {
+	Key       []byte
+	Timestamp hlc.Timestamp
+}
+
+// propertyCollector computes the Properties of a sorted sequence of entries.
+type propertyCollector struct {
+	Properties
+	lastKey          []byte
+	lastTimestamp    hlc.Timestamp
+	sampleStride     uint64
+	nextSampleOffset uint64
+}
+
+// addEntry reports whether entry is the first version of its key. It panics if keys descend.
+func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
+	order := bytes.Compare(collector.lastKey, entry.Key)
+	if collector.EntryCount == 0 {
+		order = -1
+		collector.Span.Start = bytes.Clone(entry.Key)
+		collector.MinTimestamp, collector.GarbageTimestamp = hlc.MaxTimestamp, hlc.MaxTimestamp
+		collector.sampleStride = minSampleStride
+	}
+	switch {
+	case order < 0:
+		collector.lastKey = append(collector.lastKey[:0], entry.Key...)
+	case order == 0 && entry.Timestamp <= collector.lastTimestamp:
+		collector.GarbageTimestamp = min(collector.GarbageTimestamp, collector.lastTimestamp)
+	default:
+		panic("table entries are out of order")
+	}
+	if entry.IsDelete {
+		collector.GarbageTimestamp = min(collector.GarbageTimestamp, entry.Timestamp)
+	}
+	collector.lastTimestamp = entry.Timestamp
+	collector.MinTimestamp = min(collector.MinTimestamp, entry.Timestamp)
+	collector.MaxTimestamp = max(collector.MaxTimestamp, entry.Timestamp)
+	collector.EntryCount++
+	collector.RawBytes += uint64(len(entry.Key) + len(entry.Value))
+	if collector.RawBytes >= collector.nextSampleOffset {
+		collector.addSample(entry)
+	}
+	return order < 0
+}
+
+// addSample halves the samples and doubles their distance when there are too many.
+func (collector *propertyCollector) addSample(entry *Entry) {
+	if len(collector.Samples) == maxSampleCount {
+		for index := range maxSampleCount / 2 {
+			collector.Samples[index] = collector.Samples[2*index]
+		}
+		collector.Samples = collector.Samples[:maxSampleCount/2]
+		collector.sampleStride = max(2*collector.sampleStride, collector.RawBytes/maxSampleCount)
+	}
+	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.Timestamp})
+	// Long keys are sampled less often, so that samples stay a small part of the table.
+	collector.nextSampleOffset = collector.RawBytes + max(collector.sampleStride, 16*uint64(len(entry.Key)))
+}
+
+func (collector *propertyCollector) finishProperties() *Properties {
+	collector.Span.End = keyspan.GetSuccessor(collector.lastKey)
+	return &collector.Properties
+}

@@ -1,0 +1,98 @@
+package table
+
+import (
+	"encoding/binary"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// A record is a self-contained entry, as write buffers and snapshots hold it:
+//
+//	timestamp (8) | key length (2) | flags (2) | value length (4) | key | value | request ID (24, optional)
+const (
+	recordHeaderBytes = 16
+	requestIDBytes    = 24
+
+	flagDelete = 1 << 0
+	flagID     = 1 << 1
+
+	// MaxKeyBytes is the longest key that the formats can hold.
+	MaxKeyBytes = 1<<16 - 1
+)
+
+func (entry *Entry) getFlags() (flags byte) {
+	if entry.IsDelete {
+		flags |= flagDelete
+	}
+	if entry.HasID() {
+		flags |= flagID
+	}
+	return flags
+}
+
+// GetRecordSize returns the number of bytes that AppendRecord appends.
+func (entry *Entry) GetRecordSize() int {
+	size := recordHeaderBytes + len(entry.Key) + len(entry.Value)
+	if entry.HasID() {
+		size += requestIDBytes
+	}
+	return size
+}
+
+// AppendRecord appends the entry's record to destination.
+func (entry *Entry) AppendRecord(destination []byte) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(entry.Timestamp))
+	destination = binary.LittleEndian.AppendUint64(destination,
+		uint64(len(entry.Key))|uint64(entry.getFlags())<<16|uint64(len(entry.Value))<<32)
+	destination = append(append(destination, entry.Key...), entry.Value...)
+	if entry.HasID() {
+		destination = appendRequestID(destination, entry.ID)
+	}
+	return destination
+}
+
+// DecodeRecord points the entry into the record at the start of data. It returns the record's
+// size, or zero if data is too short.
+func (entry *Entry) DecodeRecord(data []byte) int {
+	if len(data) < recordHeaderBytes {
+		return 0
+	}
+	header := binary.LittleEndian.Uint64(data[8:])
+	flags := byte(header >> 16)
+	keyEnd := recordHeaderBytes + int(uint16(header))
+	valueEnd := keyEnd + int(header>>32)
+	size := valueEnd
+	if flags&flagID != 0 {
+		size += requestIDBytes
+	}
+	if size > len(data) {
+		return 0
+	}
+	entry.Timestamp = hlc.Timestamp(binary.LittleEndian.Uint64(data))
+	entry.Key, entry.Value = data[recordHeaderBytes:keyEnd:keyEnd], data[keyEnd:valueEnd:valueEnd]
+	entry.IsDelete, entry.ID = flags&flagDelete != 0, tombstone.RequestID{}
+	if flags&flagID != 0 {
+		entry.ID = decodeRequestID(data[valueEnd:])
+	}
+	return size
+}
+
+// GetRecordKey returns the key of the valid record at the start of data.
+func GetRecordKey(data []byte) []byte {
+	return data[recordHeaderBytes : recordHeaderBytes+int(binary.LittleEndian.Uint16(data[8:]))]
+}
+
+func appendRequestID(destination []byte, id tombstone.RequestID) []byte {
+	destination = binary.BigEndian.AppendUint64(destination, id.ClientID)
+	destination = binary.BigEndian.AppendUint64(destination, id.Sequence)
+	return binary.BigEndian.AppendUint64(destination, uint64(id.Timestamp))
+}
+
+func decodeRequestID(data []byte) tombstone.RequestID {
+	return tombstone.RequestID{
+		ClientID:  binary.BigEndian.Uint64(data),
+		Sequence:  binary.BigEndian.Uint64(data[8:]),
+		Timestamp: hlc.Timestamp(binary.BigEndian.Uint64(data[16:])),
+	}
+}
