@@ -93,7 +93,6 @@ func (cursor *levelCursor) moveTo(key []byte, direction int, readTimestamp hlc.T
 	low, high := 0, level.getLeafCount()
 	switch {
 	case cursor.endLeaf == 0:
-		low, high = level.narrowSearch(key)
 	case direction > 0:
 		low = cursor.endLeaf - 1
 		step := 1

@@ -89,7 +89,6 @@ func (index *Index) Insert(batch []Tombstone) *Index {
 			merged, result.levels[position] = mergeLevels(existing, merged), nil
 		}
 		if len(merged.records) <= capacity || position == maxLevelCount-1 {
-			merged.buildProbes()
 			merged.tree = buildCutoffTree(merged.records, merged.getLeafCount())
 			result.levels[position] = merged
 			return result

@@ -18,9 +18,8 @@ type level struct {
 	boundOffsets []int
 	// records are sorted by compareTombstones.
 	records []record
-	// probes and tree are built once merging is complete.
-	probes []probe
-	tree   cutoffTree
+	// tree is built once merging is complete.
+	tree cutoffTree
 }
 
 // record is a tombstone that covers the leaves [startLeaf, endLeaf).

@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// Result is the answer to one command.
+type Result struct {
+	// Timestamp is the command's timestamp. For a Prepare, it is the part's first timestamp.
+	Timestamp hlc.Timestamp
+	// Descriptor is the shard's descriptor after the command. A Prepare, Decide or Resolve acts on its span only.
+	Descriptor *pb.ShardDescriptor
+	// Write is the response to a committed write.
+	Write *pb.WriteResponse
+	// Error is set if the command was refused or the write failed. It carries no routes.
+	Error *pb.Error
+	// IsPending is set for a cross-shard write that has not finished. The coordinator answers it.
+	IsPending bool
+	// Pending is the record of such a write. For a Decide, it holds the final decision.
+	Pending *PendingWrite
+}
+
+// Outcome is what one call of Apply produced.
+type Outcome struct {
+	// Results has, for each entry, the result of each command.
+	Results [][]Result
+	// Children are the durable new shards of a split, in key order.
+	Children []*Machine
+}
+
+// Apply applies consecutive committed entries and publishes the new State. An entry that changes
+// the descriptor is passed alone, with no checkpoint in flight, and always yields its result.
+// After an error the machine is unusable, and must be reopened from its checkpoint.
+func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
+	var outcome Outcome
+	for position, entry := range entries {
+		header, commands, err := openEntry(entry)
+		var results []Result
+		if needsResults || header.ChangesDescriptor {
+			if outcome.Results == nil {
+				outcome.Results = make([][]Result, len(entries))
+			}
+			results = make([]Result, header.CommandCount)
+			outcome.Results[position] = results
+		}
+		if err == nil {
+			err = machine.advancePosition(entry, header)
+		}
+		if err == nil {
+			err = machine.applyCommands(header, commands, results, &outcome)
+		}
+		if err != nil {
+			return Outcome{}, fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), machine.state.Descriptor.GetId(), err)
+		}
+	}
+	machine.insertTombstones()
+	machine.publishState()
+	return outcome, nil
+}
+
+func (machine *Machine) advancePosition(entry *raftpb.Entry, header EntryHeader) error {
+	state := &machine.state
+	if entry.GetIndex() != state.AppliedIndex+1 {
+		return fmt.Errorf("expected index %d", state.AppliedIndex+1)
+	}
+	if header.CommandCount > 0 && header.FirstTimestamp <= state.HighestTimestamp {
+		return fmt.Errorf("first timestamp %d is not above the highest applied timestamp %d", header.FirstTimestamp, state.HighestTimestamp)
+	}
+	state.AppliedIndex, state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
+	state.HighestTimestamp = max(state.HighestTimestamp, header.LastTimestamp)
+	return nil
+}
+
+// applyCommands fills results unless it is nil.
+func (machine *Machine) applyCommands(header EntryHeader, commands []byte, results []Result, outcome *Outcome) error {
+	for index := range header.CommandCount {
+		encoding, body, rest, err := cutCommand(commands)
+		if err != nil {
+			return err
+		}
+		commands = rest
+		timestamp := header.FirstTimestamp + hlc.Timestamp(index)
+		result := Result{Timestamp: timestamp}
+		if encoding != encodingPlainWrite || !machine.applyPlainWrite(body, timestamp, results != nil, &result) {
+			command, err := decodeCommand(encoding, body)
+			if err == nil && ChangesDescriptor(command) != header.ChangesDescriptor {
+				err = fmt.Errorf("%T contradicts the entry's flags", command.Kind)
+			}
+			if err == nil {
+				err = machine.applyCommand(command, timestamp, &result, outcome)
+			}
+			if err != nil {
+				return fmt.Errorf("command %d: %w", index, err)
+			}
+		}
+		if results != nil {
+			result.Descriptor = machine.state.Descriptor
+			results[index] = result
+		}
+	}
+	if len(commands) > 0 {
+		return fmt.Errorf("%d bytes follow the last command", len(commands))
+	}
+	return nil
+}
+
+func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Timestamp, result *Result, outcome *Outcome) (err error) {
+	if referenced := getReferencedTimestamp(command); timestamp <= referenced {
+		return fmt.Errorf("%T has timestamp %d, expected one above %d", command.Kind, timestamp, referenced)
+	}
+	switch kind := command.Kind.(type) {
+	case *shardpb.Command_Write:
+		err = machine.applyWrite(kind.Write, timestamp, result)
+	case *shardpb.Command_Prepare:
+		machine.applyPrepare(kind.Prepare, timestamp, result)
+	case *shardpb.Command_Decide:
+		err = machine.applyDecide(kind.Decide, timestamp, result)
+	case *shardpb.Command_Resolve:
+		machine.resolvePart(shardpb.ConvertRequestID(kind.Resolve.GetId()), hlc.Timestamp(kind.Resolve.GetCommitTimestamp()))
+	case *shardpb.Command_Finish:
+		machine.applyFinish(kind.Finish)
+	case *shardpb.Command_AdvanceGc:
+		machine.advanceGC(hlc.Timestamp(kind.AdvanceGc.GetThreshold()), timestamp)
+	case *shardpb.Command_Split:
+		if result.Error = machine.checkSplit(kind.Split); result.Error == nil {
+			outcome.Children, err = machine.applySplit(kind.Split)
+		}
+	case *shardpb.Command_ChangeReplicas:
+		result.Error = machine.applyChangeReplicas(kind.ChangeReplicas)
+	case *shardpb.Command_ReleaseReceipts:
+		machine.releaseReceipts(kind.ReleaseReceipts.GetThroughCommitTimestamp())
+	case *shardpb.Command_SetClusterVersion:
+		machine.state.ClusterVersion = max(machine.state.ClusterVersion, kind.SetClusterVersion.GetVersion())
+		err = checkClusterVersion(machine.state.ClusterVersion)
+	default:
+		err = errors.New("the command is of a kind that needs a newer binary")
+	}
+	return err
+}
+
+// advanceGC keeps the threshold below prepared writes, which may commit at any later timestamp, and
+// below pending writes, whose values would otherwise outlive a report of their erasure.
+func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
+	state := &machine.state
+	threshold = min(threshold, timestamp)
+	for _, prepared := range state.Prepared {
+		threshold = min(threshold, hlc.Timestamp(prepared.Timestamp-1))
+	}
+	for _, pending := range state.Pending {
+		threshold = min(threshold, hlc.Timestamp(pending.Timestamp-1))
+	}
+	state.GCThreshold = max(state.GCThreshold, threshold)
+	machine.results.advanceThreshold(timestamp.Add(-RequestLifetime))
+}
+
+func (machine *Machine) releaseReceipts(throughCommit uint64) {
+	receipts := machine.state.Receipts
+	count := sort.Search(len(receipts), func(index int) bool { return receipts[index].CommitTimestamp > throughCommit })
+	machine.state.Receipts = receipts[count:]
+	if count >= len(receipts)-count {
+		machine.state.Receipts = slices.Concat(receipts[count:]) // Frees the released ones.
+	}
+}

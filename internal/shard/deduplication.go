@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// RequestLifetime is how long after its ID's timestamp a write can be retried.
+const RequestLifetime = 10 * time.Minute
+
+// storedResult is the first result of a write. Its fields are those of shardpb.WriteResult.
+type storedResult struct {
+	sequence                            uint64
+	requestTimestamp, timestamp, cutoff hlc.Timestamp
+	code                                pb.ErrorCode
+}
+
+// clientResults holds the results that one client may still ask for.
+type clientResults struct {
+	lowestUnanswered        uint64
+	highestRequestTimestamp hlc.Timestamp
+	// results[evictedCount:] is sorted by sequence, and none is below lowestUnanswered.
+	results      []storedResult
+	evictedCount int
+}
+
+// resultTable makes writes apply once. A request that was applied either has its result here or
+// is refused, because each eviction rule has a matching refusal: lowestUnanswered and threshold.
+type resultTable struct {
+	// threshold is the lowest ID timestamp that is accepted.
+	threshold hlc.Timestamp
+	clients   map[uint64]*clientResults
+}
+
+// observeRequest evicts the results that the request's client no longer needs, and returns its record.
+func (table *resultTable) observeRequest(id tombstone.RequestID, lowestUnanswered uint64) *clientResults {
+	client := table.clients[id.ClientID]
+	if client == nil {
+		client = new(clientResults)
+		table.clients[id.ClientID] = client
+	}
+	client.highestRequestTimestamp = max(client.highestRequestTimestamp, id.Timestamp)
+	client.lowestUnanswered = max(client.lowestUnanswered, min(lowestUnanswered, id.Sequence))
+	for client.evictedCount < len(client.results) && client.results[client.evictedCount].sequence < client.lowestUnanswered {
+		client.evictedCount++
+	}
+	if client.evictedCount*2 >= len(client.results) {
+		client.compactResults()
+	}
+	return client
+}
+
+func (client *clientResults) compactResults() {
+	client.results = client.results[:copy(client.results, client.results[client.evictedCount:])]
+	client.evictedCount = 0
+}
+
+func (client *clientResults) searchResults(sequence uint64) (position int, isFound bool) {
+	live := client.results[client.evictedCount:]
+	if len(live) == 0 || live[len(live)-1].sequence < sequence {
+		return len(client.results), false
+	}
+	position, isFound = slices.BinarySearchFunc(live, sequence, func(result storedResult, sequence uint64) int {
+		return cmp.Compare(result.sequence, sequence)
+	})
+	return client.evictedCount + position, isFound
+}
+
+// findResult returns the answer to a request that must not be applied: a repeated or expired one.
+func (table *resultTable) findResult(client *clientResults, id tombstone.RequestID) (storedResult, bool) {
+	if position, isFound := client.searchResults(id.Sequence); isFound {
+		if result := client.results[position]; result.requestTimestamp == id.Timestamp {
+			return result, true
+		}
+		return storedResult{code: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT}, true
+	}
+	if id.Sequence < client.lowestUnanswered || id.Timestamp < table.threshold {
+		return storedResult{code: pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED}, true
+	}
+	return storedResult{}, false
+}
+
+// storeResult records the first result of the request id.
+func (client *clientResults) storeResult(id tombstone.RequestID, result storedResult) {
+	if position, isFound := client.searchResults(id.Sequence); !isFound && id.Sequence >= client.lowestUnanswered {
+		result.sequence, result.requestTimestamp = id.Sequence, id.Timestamp
+		client.results = slices.Insert(client.results, position, result)
+	}
+}
+
+// advanceThreshold refuses the IDs below threshold from now on, and evicts their results.
+func (table *resultTable) advanceThreshold(threshold hlc.Timestamp) {
+	table.threshold = max(table.threshold, threshold)
+	for clientID, client := range table.clients {
+		if client.highestRequestTimestamp < table.threshold {
+			delete(table.clients, clientID)
+			continue
+		}
+		client.compactResults()
+		client.results = slices.DeleteFunc(client.results, func(result storedResult) bool { return result.requestTimestamp < table.threshold })
+		if len(client.results) < cap(client.results)/8 {
+			client.results = slices.Clone(client.results)
+		}
+	}
+}
+
+// exportClients returns a copy of the records, sorted by client ID.
+func (table *resultTable) exportClients() []*shardpb.ClientResults {
+	exported := make([]*shardpb.ClientResults, 0, len(table.clients))
+	for _, clientID := range slices.Sorted(maps.Keys(table.clients)) {
+		client := table.clients[clientID]
+		record := &shardpb.ClientResults{
+			ClientId: clientID, LowestUnansweredSequence: client.lowestUnanswered, HighestRequestTimestamp: uint64(client.highestRequestTimestamp),
+		}
+		for _, result := range client.results[client.evictedCount:] {
+			record.Results = append(record.Results, &shardpb.WriteResult{
+				Sequence: result.sequence, RequestTimestamp: uint64(result.requestTimestamp),
+				Code: result.code, Timestamp: uint64(result.timestamp), Cutoff: uint64(result.cutoff),
+			})
+		}
+		exported = append(exported, record)
+	}
+	return exported
+}
+
+func importResultTable(metadata *shardpb.Metadata) resultTable {
+	table := resultTable{threshold: hlc.Timestamp(metadata.RequestThreshold), clients: make(map[uint64]*clientResults, len(metadata.Clients))}
+	for _, record := range metadata.Clients {
+		client := &clientResults{lowestUnanswered: record.LowestUnansweredSequence, highestRequestTimestamp: hlc.Timestamp(record.HighestRequestTimestamp)}
+		for _, result := range record.Results {
+			client.results = append(client.results, storedResult{
+				sequence: result.Sequence, requestTimestamp: hlc.Timestamp(result.RequestTimestamp),
+				code: result.Code, timestamp: hlc.Timestamp(result.Timestamp), cutoff: hlc.Timestamp(result.Cutoff),
+			})
+		}
+		table.clients[record.ClientId] = client
+	}
+	return table
+}
+
+// makeError returns the failure of the request id, or nil if it committed.
+func (result storedResult) makeError(id tombstone.RequestID) *pb.Error {
+	switch result.code {
+	case pb.ErrorCode_ERROR_CODE_UNSPECIFIED:
+		return nil
+	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+		failure := pb.NewError(result.code, "precondition failed: the key is absent")
+		if result.timestamp != 0 {
+			failure = pb.NewError(result.code, "precondition failed: the key has a version with timestamp %d", result.timestamp)
+		}
+		failure.Timestamp = uint64(result.timestamp)
+		return failure
+	case pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
+		return pb.NewError(result.code, "request %d of client %#x with timestamp %d is older than %s or below the client's lowest unanswered sequence; an earlier attempt may have been applied",
+			id.Sequence, id.ClientID, id.Timestamp, RequestLifetime)
+	case pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+		return pb.NewError(result.code, "client %#x has already used sequence %d with an ID timestamp other than %d; a retry must repeat the whole request ID",
+			id.ClientID, id.Sequence, id.Timestamp)
+	case pb.ErrorCode_ERROR_CODE_CONFLICT:
+		return pb.NewError(result.code, "an undecided cross-shard write overlaps the precondition's key")
+	}
+	return pb.NewError(result.code, "cross-shard request %d of client %#x was aborted and changed nothing", id.Sequence, id.ClientID)
+}

@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+func (state *State) makeWrongShardError(requested keyspan.Span) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d holds %s, but the request is for %s",
+		state.Descriptor.GetId(), state.Descriptor.GetKeySpan(), requested)
+}
+
+func (state *State) checkGeneration(expected uint64) *pb.Error {
+	if actual := state.Descriptor.GetGeneration(); actual != expected {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d has generation %d, expected %d", state.Descriptor.GetId(), actual, expected)
+	}
+	return nil
+}
+
+// makeNextDescriptor returns the next generation of the descriptor, for the caller to complete.
+func (state *State) makeNextDescriptor() *pb.ShardDescriptor {
+	current := state.Descriptor
+	return &pb.ShardDescriptor{
+		Id: current.Id, Start: current.Start, End: current.End, Generation: current.Generation + 1,
+		Replicas: current.Replicas, NextReplicaSequence: current.NextReplicaSequence,
+	}
+}
+
+func (machine *Machine) applyChangeReplicas(change *shardpb.ChangeReplicas) *pb.Error {
+	if failure := machine.state.checkGeneration(change.Generation); failure != nil {
+		return failure
+	}
+	descriptor := machine.state.makeNextDescriptor()
+	descriptor.Replicas = change.Replicas
+	descriptor.NextReplicaSequence = max(descriptor.NextReplicaSequence, change.NextReplicaSequence)
+	machine.state.Descriptor = descriptor
+	return nil
+}
+
+func (machine *Machine) checkSplit(split *shardpb.Split) *pb.Error {
+	if failure := machine.state.checkGeneration(split.Generation); failure != nil {
+		return failure
+	}
+	descriptor := machine.state.Descriptor
+	if slices.ContainsFunc(descriptor.Replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER }) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d cannot split during a membership change", descriptor.Id)
+	}
+	const invalid = pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if descriptor.GetShardID() == identity.DirectoryShardID {
+		return pb.NewError(invalid, "shard %d is the directory, which does not split", descriptor.Id)
+	}
+	if len(split.Keys) == 0 || len(split.Keys) != len(split.ShardIds) {
+		return pb.NewError(invalid, "split has %d keys and %d shard IDs, expected equal, non-zero counts", len(split.Keys), len(split.ShardIds))
+	}
+	previous, isUsed := descriptor.Start, map[uint64]bool{0: true, uint64(identity.DirectoryShardID): true, descriptor.Id: true}
+	for index, key := range split.Keys {
+		if bytes.Compare(key, previous) <= 0 || !descriptor.GetKeySpan().EndsAfter(key) {
+			return pb.NewError(invalid, "split key %q is not above %q and inside %s", key, previous, descriptor.GetKeySpan())
+		}
+		if isUsed[split.ShardIds[index]] {
+			return pb.NewError(invalid, "shard ID %d for split key %q is already in use", split.ShardIds[index], key)
+		}
+		previous, isUsed[split.ShardIds[index]] = key, true
+	}
+	return nil
+}
+
+// applySplit durably divides the shard. Every part inherits the timestamps and all deduplication
+// results, which do not record their keys. The receipts stay with the parent.
+func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
+	machine.insertTombstones()
+	bounds := slices.Concat([][]byte{machine.state.Descriptor.Start}, split.Keys, [][]byte{machine.state.Descriptor.End})
+	parent := machine.state.clipTo(keyspan.Span{Start: bounds[0], End: bounds[1]})
+	replicaID := machine.tree.GetReplicaID()
+	specs := []lsm.TreeSpec{makeTreeSpec(replicaID, parent, &machine.results)}
+	for index, shardID := range split.ShardIds {
+		child := machine.state.clipTo(keyspan.Span{Start: bounds[index+1], End: bounds[index+2]})
+		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm, child.Receipts = shardID, InitialIndex, InitialTerm, nil
+		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
+	}
+	trees, err := machine.tree.Split(specs, parent.GCThreshold, parent.HighestTimestamp)
+	if err != nil {
+		return nil, fmt.Errorf("split into %d shards: %w", len(specs), err)
+	}
+	machine.state = *parent
+	return openAll(trees[1:], specs[1:])
+}
+
+// clipTo returns the state of the next generation of a shard that holds only span. A pending write
+// follows its home key, so that exactly one shard decides it.
+func (state *State) clipTo(span keyspan.Span) *State {
+	clipped := *state
+	clipped.Descriptor, clipped.Pending, clipped.Prepared = state.makeNextDescriptor(), nil, nil
+	clipped.Descriptor.Start, clipped.Descriptor.End = span.Start, span.End
+	for _, pending := range state.Pending {
+		if span.ContainsKey(pending.Request.GetHomeKey()) {
+			clipped.Pending = append(clipped.Pending, pending)
+		}
+	}
+	for _, prepared := range state.Prepared {
+		if part := shardpb.ClipWrite(prepared.Part, span); part != nil {
+			clipped.Prepared = append(clipped.Prepared, &PreparedWrite{Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp})
+		}
+	}
+	return &clipped
+}

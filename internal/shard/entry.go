@@ -1,0 +1,219 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The entry format is specified in docs/formats/entries.md.
+const (
+	entryFormatVersion = 1
+	entryHeaderBytes   = 14
+	commandHeaderBytes = 5
+
+	flagChangesDescriptor = 1
+	flagMayBlock          = 2
+
+	encodingPlainWrite = 1
+	encodingProtobuf   = 2
+
+	// maxRetainedBufferBytes bounds the memory that an idle EntryBuilder holds.
+	maxRetainedBufferBytes = 64 << 10
+)
+
+// EntryHeader summarizes a log entry. Command i has the timestamp FirstTimestamp+i.
+type EntryHeader struct {
+	FirstTimestamp, LastTimestamp hlc.Timestamp
+	CommandCount                  int
+	// ChangesDescriptor is set if the entry's only command is a Split or ChangeReplicas.
+	ChangesDescriptor bool
+	// MayBlock is set if applying the entry may wait for I/O or rebuild part of the tombstone index.
+	MayBlock bool
+}
+
+// EntryBuilder encodes commands into the data of one log entry. The zero value is empty.
+type EntryBuilder struct {
+	commands []byte
+	count    int
+	flags    byte
+	// highestReferenced is the highest timestamp that a command must be stamped above.
+	highestReferenced hlc.Timestamp
+}
+
+// AddWrite appends a validated write that has its ID and, if it has range deletes, its cutoff.
+func (builder *EntryBuilder) AddWrite(request *pb.WriteRequest) {
+	if len(request.RangeDeletes) > 0 || request.Precondition != nil {
+		builder.AddCommand(&shardpb.Command{Kind: &shardpb.Command_Write{Write: request}})
+		return
+	}
+	start := builder.beginCommand(encodingPlainWrite, 0)
+	builder.commands = appendPlainWrite(builder.commands, request)
+	binary.LittleEndian.PutUint32(builder.commands[start-4:], uint32(len(builder.commands)-start))
+}
+
+// AddCommand appends command. A Split or ChangeReplicas must be the only command of its entry.
+func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
+	if ChangesDescriptor(command) {
+		builder.flags |= flagChangesDescriptor
+	}
+	if mayBlock(command) {
+		builder.flags |= flagMayBlock
+	}
+	builder.highestReferenced = max(builder.highestReferenced, getReferencedTimestamp(command))
+	size := command.SizeVT()
+	start := builder.beginCommand(encodingProtobuf, size)
+	builder.commands = slices.Grow(builder.commands, size)[:start+size]
+	if _, err := command.MarshalToSizedBufferVT(builder.commands[start:]); err != nil {
+		panic(fmt.Sprintf("encode command %T: %v", command.Kind, err))
+	}
+}
+
+// beginCommand appends a command header and returns the offset of the body.
+func (builder *EntryBuilder) beginCommand(encoding byte, size int) int {
+	if builder.count++; builder.count > 1 && builder.flags&flagChangesDescriptor != 0 {
+		panic(fmt.Sprintf("an entry that changes the descriptor has %d commands, expected 1", builder.count))
+	}
+	builder.commands = binary.LittleEndian.AppendUint32(append(builder.commands, encoding), uint32(size))
+	return len(builder.commands)
+}
+
+// ChangesDescriptor reports whether command is a Split or ChangeReplicas.
+func ChangesDescriptor(command *shardpb.Command) bool {
+	return command.GetSplit() != nil || command.GetChangeReplicas() != nil
+}
+
+// mayBlock reports whether command can read tables, write files or insert tombstones.
+func mayBlock(command *shardpb.Command) bool {
+	switch command.Kind.(type) {
+	case *shardpb.Command_Write, *shardpb.Command_Decide, *shardpb.Command_Resolve, *shardpb.Command_Split:
+		return true
+	}
+	return false
+}
+
+// getReferencedTimestamp returns the timestamp that command must be stamped above, or zero.
+func getReferencedTimestamp(command *shardpb.Command) hlc.Timestamp {
+	return max(
+		shardpb.GetPurgeCutoff(command.GetWrite()),
+		hlc.Timestamp(command.GetPrepare().GetPart().GetCutoff()),
+		hlc.Timestamp(command.GetDecide().GetHighestPrepareTimestamp()),
+		hlc.Timestamp(command.GetResolve().GetCommitTimestamp()))
+}
+
+// GetCount returns the number of commands.
+func (builder *EntryBuilder) GetCount() int { return builder.count }
+
+// GetSize returns the size of the commands in bytes.
+func (builder *EntryBuilder) GetSize() int { return len(builder.commands) }
+
+// GetMinTimestamp returns the lowest first timestamp that the commands permit. The entry must also
+// be stamped above every earlier entry.
+func (builder *EntryBuilder) GetMinTimestamp() hlc.Timestamp { return builder.highestReferenced + 1 }
+
+// Finish returns the entry's data and resets the builder. An entry without commands only advances
+// the shard's timestamp to first.
+func (builder *EntryBuilder) Finish(first hlc.Timestamp) []byte {
+	if first < builder.GetMinTimestamp() {
+		panic(fmt.Sprintf("first timestamp %d is below the entry's minimum %d", first, builder.GetMinTimestamp()))
+	}
+	data := append(make([]byte, 0, entryHeaderBytes+len(builder.commands)), entryFormatVersion, builder.flags)
+	data = binary.LittleEndian.AppendUint32(data, uint32(builder.count))
+	data = binary.LittleEndian.AppendUint64(data, uint64(first))
+	data = append(data, builder.commands...)
+	*builder = EntryBuilder{commands: builder.commands[:0]}
+	if cap(builder.commands) > maxRetainedBufferBytes && len(data) < cap(builder.commands)/8 {
+		builder.commands = nil
+	}
+	return data
+}
+
+// ReadEntryHeader decodes the header of entry. It is zero for an entry that Raft itself created.
+func ReadEntryHeader(entry *raftpb.Entry) (EntryHeader, error) {
+	header, _, err := openEntry(entry)
+	return header, err
+}
+
+// openEntry returns the header of entry and its encoded commands.
+func openEntry(entry *raftpb.Entry) (EntryHeader, []byte, error) {
+	data := entry.GetData()
+	if entry.GetType() != raftpb.EntryNormal {
+		var change raftpb.ConfChangeV2
+		if err := proto.Unmarshal(data, &change); err != nil {
+			return EntryHeader{}, nil, fmt.Errorf("decode the configuration change of entry %d: %w", entry.GetIndex(), err)
+		}
+		data = change.GetContext()
+	}
+	if len(data) == 0 {
+		return EntryHeader{}, nil, nil
+	}
+	if data[0] != entryFormatVersion {
+		return EntryHeader{}, nil, fmt.Errorf("entry %d has format version %d, expected %d", entry.GetIndex(), data[0], entryFormatVersion)
+	}
+	if len(data) < entryHeaderBytes {
+		return EntryHeader{}, nil, fmt.Errorf("entry %d has %d bytes, expected at least %d", entry.GetIndex(), len(data), entryHeaderBytes)
+	}
+	flags, count, commands := data[1], uint64(binary.LittleEndian.Uint32(data[2:])), data[entryHeaderBytes:]
+	first := hlc.Timestamp(binary.LittleEndian.Uint64(data[6:]))
+	last := first + hlc.Timestamp(max(count, 1)-1)
+	changesDescriptor := flags&flagChangesDescriptor != 0
+	if flags > flagChangesDescriptor|flagMayBlock || changesDescriptor && count != 1 || count*commandHeaderBytes > uint64(len(commands)) || last < first {
+		return EntryHeader{}, nil, fmt.Errorf("entry %d has an invalid header: flags %#x, first timestamp %d, %d commands in %d bytes",
+			entry.GetIndex(), flags, first, count, len(commands))
+	}
+	return EntryHeader{
+		FirstTimestamp: first, LastTimestamp: last, CommandCount: int(count), ChangesDescriptor: changesDescriptor, MayBlock: flags&flagMayBlock != 0,
+	}, commands, nil
+}
+
+// cutCommand splits the first command from commands.
+func cutCommand(commands []byte) (encoding byte, body, rest []byte, err error) {
+	if len(commands) < commandHeaderBytes {
+		return 0, nil, nil, fmt.Errorf("command header has %d bytes, expected %d", len(commands), commandHeaderBytes)
+	}
+	size, rest := uint64(binary.LittleEndian.Uint32(commands[1:])), commands[commandHeaderBytes:]
+	if size > uint64(len(rest)) {
+		return 0, nil, nil, fmt.Errorf("command needs %d bytes, but %d remain", size, len(rest))
+	}
+	return commands[0], rest[:size], rest[size:], nil
+}
+
+// decodeCommand decodes a command of either encoding. The result does not alias body.
+func decodeCommand(encoding byte, body []byte) (*shardpb.Command, error) {
+	switch encoding {
+	case encodingPlainWrite:
+		request, err := decodePlainWrite(body)
+		return &shardpb.Command{Kind: &shardpb.Command_Write{Write: request}}, err
+	case encodingProtobuf:
+		command := new(shardpb.Command)
+		return command, command.UnmarshalVT(body)
+	}
+	return nil, fmt.Errorf("command encoding %d is not supported", encoding)
+}
+
+// DecodeEntry returns the header and commands of entry, for tools that inspect a log.
+func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
+	header, remaining, err := openEntry(entry)
+	if err != nil {
+		return header, nil, err
+	}
+	commands := make([]*shardpb.Command, header.CommandCount)
+	for index := range commands {
+		encoding, body, rest, err := cutCommand(remaining)
+		if err == nil {
+			commands[index], err = decodeCommand(encoding, body)
+		}
+		if err != nil {
+			return header, nil, fmt.Errorf("decode command %d of entry %d: %w", index, entry.GetIndex(), err)
+		}
+		remaining = rest
+	}
+	return header, commands, nil
+}

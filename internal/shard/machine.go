@@ -1,0 +1,179 @@
+// Package shard is the replicated state machine of one shard. Its state is a function of the
+// applied entries alone: it reads no clock, and its results depend on no flush or compaction.
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+const (
+	// InitialIndex and InitialTerm are the applied position of a new or split-off shard.
+	InitialIndex = 10
+	InitialTerm  = 5
+
+	// InitialClusterVersion is the cluster version of a new cluster's shards.
+	InitialClusterVersion = 1
+	// MaxClusterVersion is the highest cluster version whose apply behavior this binary has.
+	MaxClusterVersion = 1
+
+	metadataFormatVersion = 1
+)
+
+// Machine is one replica's copy of a shard. Apply and BeginCheckpoint form the writer, and run one
+// call at a time. The other methods are safe for concurrent use.
+type Machine struct {
+	tree      *lsm.Tree
+	published atomic.Pointer[State]
+
+	// The remaining fields belong to the writer.
+	state   State
+	results resultTable
+	// ownsRecords is set while state.Pending and state.Prepared share no array with a published State.
+	ownsRecords bool
+	// tombstones are applied, but not yet in the tree. They are inserted together.
+	tombstones []tombstone.Tombstone
+}
+
+// Create durably creates node's replicas of new, empty shards.
+func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDescriptor) ([]*Machine, error) {
+	specs := make([]lsm.TreeSpec, len(descriptors))
+	for index, descriptor := range descriptors {
+		replica := descriptor.FindReplica(node)
+		if replica == nil {
+			return nil, fmt.Errorf("create shard %d: its descriptor has no replica on node %d", descriptor.Id, node)
+		}
+		state := &State{Descriptor: descriptor, AppliedIndex: InitialIndex, AppliedTerm: InitialTerm, ClusterVersion: InitialClusterVersion}
+		specs[index] = makeTreeSpec(replica.GetReplicaID(), state, new(resultTable))
+	}
+	trees, err := engine.CreateTrees(specs)
+	if err != nil {
+		return nil, fmt.Errorf("create %d shards: %w", len(specs), err)
+	}
+	return openAll(trees, specs)
+}
+
+func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTable) lsm.TreeSpec {
+	return lsm.TreeSpec{
+		ShardID: state.Descriptor.GetShardID(), ReplicaID: replicaID, Span: state.Descriptor.GetKeySpan(), Metadata: encodeMetadata(state, results),
+	}
+}
+
+func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec) ([]*Machine, error) {
+	machines := make([]*Machine, len(trees))
+	for index, tree := range trees {
+		var err error
+		if machines[index], err = Open(tree, specs[index].Metadata); err != nil {
+			return nil, err
+		}
+	}
+	return machines, nil
+}
+
+// Open returns the machine of a recovered or installed tree, given its checkpoint's metadata.
+func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
+	decoded, err := DecodeMetadata(metadata)
+	if err != nil {
+		return nil, err
+	}
+	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded)}
+	machine.publishState()
+	return machine, nil
+}
+
+// GetState returns the state after the last Apply.
+func (machine *Machine) GetState() *State { return machine.published.Load() }
+
+// GetTree returns the tree that holds the rows and tombstones.
+func (machine *Machine) GetTree() *lsm.Tree { return machine.tree }
+
+func (machine *Machine) publishState() {
+	state := machine.state
+	machine.ownsRecords = false
+	machine.published.Store(&state)
+}
+
+// ownRecords permits changes in place to state.Pending and state.Prepared.
+func (machine *Machine) ownRecords() {
+	if !machine.ownsRecords {
+		machine.state.Pending, machine.state.Prepared = slices.Clone(machine.state.Pending), slices.Clone(machine.state.Prepared)
+		machine.ownsRecords = true
+	}
+}
+
+// Checkpoint is a shard's state after one whole entry, on its way to disk.
+type Checkpoint struct {
+	State      *State
+	checkpoint *lsm.Checkpoint
+}
+
+// BeginCheckpoint captures the current state without I/O. The previous checkpoint must be published.
+func (machine *Machine) BeginCheckpoint() *Checkpoint {
+	state := machine.GetState()
+	metadata := encodeMetadata(state, &machine.results)
+	return &Checkpoint{State: state, checkpoint: machine.tree.BeginCheckpoint(metadata, state.GCThreshold, state.HighestTimestamp)}
+}
+
+// Publish makes the checkpoint durable. It may run concurrently with Apply, and be retried.
+func (checkpoint *Checkpoint) Publish() error { return checkpoint.checkpoint.Publish() }
+
+// ReadCheckpointState returns the state that a checkpoint's metadata holds.
+func ReadCheckpointState(metadata []byte) (*State, error) {
+	decoded, err := DecodeMetadata(metadata)
+	if err != nil {
+		return nil, err
+	}
+	return importState(decoded), nil
+}
+
+// DecodeMetadata decodes a checkpoint's metadata, and refuses versions that this binary lacks.
+func DecodeMetadata(metadata []byte) (*shardpb.Metadata, error) {
+	decoded := new(shardpb.Metadata)
+	if err := decoded.UnmarshalVT(metadata); err != nil {
+		return nil, fmt.Errorf("decode %d bytes of checkpoint metadata: %w", len(metadata), err)
+	}
+	if decoded.FormatVersion != metadataFormatVersion {
+		return nil, fmt.Errorf("checkpoint metadata has format version %d, expected %d", decoded.FormatVersion, metadataFormatVersion)
+	}
+	if err := checkClusterVersion(decoded.ClusterVersion); err != nil {
+		return nil, fmt.Errorf("open the checkpoint of shard %d: %w", decoded.Shard.GetId(), err)
+	}
+	return decoded, nil
+}
+
+func checkClusterVersion(version uint32) error {
+	if version > MaxClusterVersion {
+		return fmt.Errorf("cluster version %d needs a newer binary; this one supports up to %d", version, MaxClusterVersion)
+	}
+	return nil
+}
+
+func importState(metadata *shardpb.Metadata) *State {
+	return &State{
+		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
+		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
+		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
+	}
+}
+
+func encodeMetadata(state *State, results *resultTable) []byte {
+	metadata := &shardpb.Metadata{
+		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
+		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold),
+		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
+		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(),
+	}
+	encoded, err := metadata.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode the metadata of shard %d: %v", state.Descriptor.GetId(), err))
+	}
+	return encoded
+}

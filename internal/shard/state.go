@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+type (
+	// PendingWrite is a cross-shard write on its home shard.
+	PendingWrite = shardpb.PendingWrite
+	// PreparedWrite is the unresolved part of a cross-shard write.
+	PreparedWrite = shardpb.PreparedWrite
+)
+
+// State is a shard's replicated state after one whole entry, without its rows, tombstones and
+// deduplication results. It is immutable, with everything that it references.
+type State struct {
+	Descriptor                *pb.ShardDescriptor
+	AppliedIndex, AppliedTerm uint64
+	// HighestTimestamp is the last applied timestamp. Only a write in Prepared can still commit at or below it.
+	HighestTimestamp hlc.Timestamp
+	// GCThreshold is the lowest readable timestamp. It is below every timestamp in Prepared and Pending.
+	GCThreshold    hlc.Timestamp
+	ClusterVersion uint32
+	// Prepared and Pending are sorted by request ID.
+	Prepared []*PreparedWrite
+	Pending  []*PendingWrite
+	// Receipts are the purges that the directory may not store yet, in commit order.
+	Receipts []*shardpb.Receipt
+}
+
+// GetOldestPrepared returns the lowest timestamp among the prepared writes that overlap span, or zero.
+func (state *State) GetOldestPrepared(span keyspan.Span) hlc.Timestamp {
+	var oldest hlc.Timestamp
+	for _, prepared := range state.Prepared {
+		if timestamp := hlc.Timestamp(prepared.Timestamp); (oldest == 0 || timestamp < oldest) && prepared.Overlaps(span) {
+			oldest = timestamp
+		}
+	}
+	return oldest
+}
+
+// FindPending returns the pending write with the given ID, or nil.
+func (state *State) FindPending(id tombstone.RequestID) *PendingWrite {
+	return findRecord(state.Pending, id)
+}
+
+// FindPrepared returns the prepared write with the given ID, or nil.
+func (state *State) FindPrepared(id tombstone.RequestID) *PreparedWrite {
+	return findRecord(state.Prepared, id)
+}
+
+// record is a PendingWrite or PreparedWrite.
+type record interface {
+	GetRequestID() tombstone.RequestID
+}
+
+func searchRecords[Record record](records []Record, id tombstone.RequestID) (position int, isFound bool) {
+	return slices.BinarySearchFunc(records, id, func(candidate Record, id tombstone.RequestID) int {
+		return candidate.GetRequestID().Compare(id)
+	})
+}
+
+func findRecord[Record record](records []Record, id tombstone.RequestID) (found Record) {
+	if position, isFound := searchRecords(records, id); isFound {
+		return records[position]
+	}
+	return found
+}
+
+// putRecord inserts or replaces a record in place.
+func putRecord[Record record](records []Record, added Record) []Record {
+	position, isFound := searchRecords(records, added.GetRequestID())
+	if !isFound {
+		return slices.Insert(records, position, added)
+	}
+	records[position] = added
+	return records
+}
+
+// removeRecord removes a record in place, if it exists.
+func removeRecord[Record record](records []Record, id tombstone.RequestID) []Record {
+	if position, isFound := searchRecords(records, id); isFound {
+		return slices.Delete(records, position, position+1)
+	}
+	return records
+}

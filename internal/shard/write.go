@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"fmt"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// applyPlainWrite is applyWrite without allocation, for a well-formed write that lies in the shard.
+// For any other write it returns false and changes nothing.
+func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, needsResult bool, result *Result) bool {
+	write, isValid := readPlainWrite(body)
+	if !isValid || len(write.mutations) == 0 || machine.state.FindPending(write.id) != nil {
+		return false
+	}
+	span := machine.state.Descriptor.GetKeySpan()
+	var next mutation
+	for remaining := write.mutations; len(remaining) > 0; {
+		if next, remaining, isValid = cutMutation(remaining); !isValid || !span.ContainsKey(next.key) {
+			return false
+		}
+	}
+	client := machine.results.observeRequest(write.id, write.lowestUnanswered)
+	stored, isAnswered := machine.results.findResult(client, write.id)
+	if !isAnswered {
+		for remaining := write.mutations; len(remaining) > 0; {
+			next, remaining, _ = cutMutation(remaining)
+			machine.installMutation(next, timestamp, tombstone.RequestID{})
+		}
+		stored = storedResult{timestamp: timestamp}
+		client.storeResult(write.id, stored)
+	}
+	if needsResult {
+		result.setAnswer(write.id, stored)
+	}
+	return true
+}
+
+func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Timestamp, result *Result) error {
+	span, id := machine.state.Descriptor.GetKeySpan(), shardpb.ConvertRequestID(request.GetId())
+	if !span.ContainsKey(request.GetHomeKey()) {
+		result.Error = machine.state.makeWrongShardError(keyspan.FromKey(request.GetHomeKey()))
+		return nil
+	}
+	if pending := machine.state.FindPending(id); pending != nil {
+		result.IsPending, result.Pending = true, pending
+		return nil
+	}
+	client := machine.results.observeRequest(id, request.LowestUnansweredSequence)
+	if stored, isAnswered := machine.results.findResult(client, id); isAnswered {
+		result.setAnswer(id, stored)
+		return nil
+	}
+	stored, err := machine.evaluateWrite(request, timestamp)
+	if err != nil {
+		return err
+	}
+	if stored.code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		if !containsWrite(span, request) {
+			result.IsPending, result.Pending = true, machine.beginCrossShardWrite(request, timestamp)
+			return nil
+		}
+		machine.installWrite(request, timestamp, tombstone.RequestID{})
+		machine.addReceipt(request, timestamp)
+	}
+	if stored.code != pb.ErrorCode_ERROR_CODE_CONFLICT {
+		client.storeResult(id, stored)
+	}
+	result.setAnswer(id, stored)
+	return nil
+}
+
+func (result *Result) setAnswer(id tombstone.RequestID, stored storedResult) {
+	if result.Error = stored.makeError(id); result.Error == nil {
+		result.Write = shardpb.NewWriteResponse(id, stored.timestamp, stored.cutoff)
+	}
+}
+
+func containsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
+	for _, mutation := range request.Mutations {
+		if !span.ContainsKey(mutation.Key) {
+			return false
+		}
+	}
+	for _, deleted := range request.RangeDeletes {
+		if !span.ContainsSpan(deleted.GetKeySpan()) {
+			return false
+		}
+	}
+	return true
+}
+
+// evaluateWrite returns the result that request has if it commits at timestamp: success,
+// PRECONDITION_FAILED, or CONFLICT if another write may still change the precondition's key.
+func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) (storedResult, error) {
+	success, precondition := storedResult{timestamp: timestamp, cutoff: shardpb.GetPurgeCutoff(request)}, request.Precondition
+	if precondition == nil {
+		return success, nil
+	}
+	id, keySpan := shardpb.ConvertRequestID(request.Id), keyspan.FromKey(precondition.Key)
+	for _, prepared := range machine.state.Prepared {
+		if prepared.GetRequestID() != id && prepared.Overlaps(keySpan) {
+			return storedResult{code: pb.ErrorCode_ERROR_CODE_CONFLICT}, nil
+		}
+	}
+	machine.insertTombstones()
+	view := machine.tree.AcquireView()
+	if view == nil {
+		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, ErrClosed)
+	}
+	defer view.Release()
+	_, version, isFound, err := view.Get(precondition.Key, timestamp)
+	if err != nil {
+		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, err)
+	}
+	if !isFound {
+		version = 0
+	}
+	if precondition.IfAbsent && !isFound || !precondition.IfAbsent && isFound && uint64(version) == precondition.IfTimestamp {
+		return success, nil
+	}
+	return storedResult{code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, timestamp: version}, nil
+}
+
+// installWrite stores the versions and tombstones of a write that lies in the shard. versionID
+// orders versions with equal timestamps, and is zero unless the write crosses shards.
+func (machine *Machine) installWrite(request *pb.WriteRequest, commit hlc.Timestamp, versionID tombstone.RequestID) {
+	for _, next := range request.Mutations {
+		machine.installMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete}, commit, versionID)
+	}
+	for _, deleted := range request.RangeDeletes {
+		machine.tombstones = append(machine.tombstones, tombstone.Tombstone{
+			ID: shardpb.ConvertRequestID(request.Id), Span: deleted.GetKeySpan(), RuleVersion: tombstone.CurrentRuleVersion,
+			Cutoff: hlc.Timestamp(request.Cutoff), Commit: commit,
+		})
+	}
+}
+
+func (machine *Machine) installMutation(next mutation, commit hlc.Timestamp, versionID tombstone.RequestID) {
+	if next.isDelete {
+		machine.tree.Delete(next.key, commit, versionID)
+	} else {
+		machine.tree.Put(next.key, next.value, commit, versionID)
+	}
+}
+
+func (machine *Machine) insertTombstones() {
+	if len(machine.tombstones) > 0 {
+		machine.tree.AddTombstones(machine.tombstones)
+		machine.tombstones = nil
+	}
+}
+
+// addReceipt records a committed write if it is a purge of user data. It appends past the length of
+// every published State, so those do not change.
+func (machine *Machine) addReceipt(request *pb.WriteRequest, commit hlc.Timestamp) {
+	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
+		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
+			Id: request.Id, Spans: request.RangeDeletes, Cutoff: request.Cutoff, CommitTimestamp: uint64(commit),
+			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(),
+		})
+	}
+}
