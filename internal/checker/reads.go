@@ -120,21 +120,14 @@ func (checker *Checker) checkKey(read *Read, key string, history *keyHistory, ro
 			key, read.Timestamp, read.IsLatest, read.Replica, read.StartTime, read.EndTime, actual, history)
 		return
 	}
-	switch {
-	case newest == nil:
-	case read.Timestamp >= newest.hiddenTimestamp:
-		if !newest.isDelete && len(history.uncertain) == 0 && newest.knownTime < read.StartTime {
-			newest.hiddenKnownTime = min(newest.hiddenKnownTime, read.EndTime)
-		}
-	case row != nil:
-		newest.knownTime, newest.isObserved = min(newest.knownTime, read.EndTime), true
-	case newest.isDelete && len(history.uncertain)+len(checker.uncertainRangeDeletes) == 0:
+	if newest == nil {
+		return
+	}
+	newest.knownTime = min(newest.knownTime, read.EndTime)
+	if read.Timestamp >= newest.hiddenTimestamp {
+		newest.hiddenKnownTime = min(newest.hiddenKnownTime, read.EndTime)
+	} else if row != nil || len(history.uncertain)+len(checker.uncertainRangeDeletes) == 0 {
 		newest.isObserved = true
-		if count > 1 && history.versions[count-2].isVisible(read.Timestamp) && history.versions[count-2].knownTime < read.StartTime {
-			// The preceding put is known to be gone, whether or not this delete has been acknowledged.
-			previous := &history.versions[count-2]
-			previous.hiddenKnownTime = min(previous.hiddenKnownTime, read.EndTime)
-		}
 	}
 }
 

@@ -1,0 +1,199 @@
+package workload
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/tuple"
+)
+
+// operation is a type of call.
+type operation int
+
+const (
+	operationMessage operation = iota
+	operationEdit
+	operationDelete
+	operationRangeDelete
+	operationRead
+	operationCount
+)
+
+var operationNames = [operationCount]string{"message", "edit", "delete", "range_delete", "read"}
+
+const (
+	pageRowCount = 50
+	// recentMessageCount is how far back edits, point deletes and trims reach.
+	recentMessageCount = 200
+
+	editsPerMessage   = 0.07
+	deletesPerMessage = 0.04
+	// The cumulative shares of the kinds of range delete. The rest offboard a tenant.
+	expiryShare, trimShare, channelPurgeShare = 0.60, 0.85, 0.99
+)
+
+// operationMix is the relative frequency of each operation.
+type operationMix struct {
+	weights     [operationCount]float64
+	totalWeight float64
+	callsPerRow float64
+}
+
+func newOperationMix(config Config) operationMix {
+	var mix operationMix
+	rowCount := 2 + config.CrossShardShare + editsPerMessage
+	mix.weights[operationMessage], mix.weights[operationEdit], mix.weights[operationDelete] = 1, editsPerMessage, deletesPerMessage
+	if config.RowsPerRangeDelete > 0 {
+		mix.weights[operationRangeDelete] = rowCount / float64(config.RowsPerRangeDelete)
+	}
+	if config.Profile == ProfileMessaging {
+		mix.weights[operationRead] = config.ReadsPerWrite
+	}
+	mix.totalWeight = sumValues(mix.weights[:])
+	mix.callsPerRow = mix.totalWeight / rowCount
+	return mix
+}
+
+func (mix *operationMix) drawOperation(random *rand.Rand) operation {
+	remaining := random.Float64() * mix.totalWeight
+	for index, weight := range mix.weights {
+		if remaining -= weight; remaining < 0 {
+			return operation(index)
+		}
+	}
+	return operationMessage
+}
+
+// request is one generated call. Its slices are valid until the generator's next request.
+type request struct {
+	operation operation
+	tenant    *tenant
+	// distantTenant is set if the last mutation is in another tenant.
+	distantTenant *tenant
+	// channel and sequence identify the message of operationMessage.
+	channel  *channel
+	sequence uint64
+	rowCount int
+	write    Write
+	readSpan client.Span
+}
+
+// generator produces one seeded sequence of requests. The generators of a run share the population.
+type generator struct {
+	config     *Config
+	population *population
+	mix        operationMix
+	random     *rand.Rand
+	// firstSequence is the run's start time in microseconds, so that its messages follow those of earlier runs.
+	firstSequence uint64
+	// Both counters advance by stride, the number of generators.
+	nextWriteID, nextExpiry, stride uint64
+
+	buffer  []byte
+	request request
+}
+
+func newGenerator(config *Config, population *population, startTime time.Time, index, count int) *generator {
+	return &generator{
+		config: config, population: population, mix: newOperationMix(*config),
+		random:        rand.New(rand.NewPCG(config.Seed, uint64(config.GeneratorIndex)<<32|uint64(index))),
+		firstSequence: uint64(startTime.UnixMicro()),
+		nextWriteID:   uint64(startTime.UnixNano()) + uint64(index),
+		nextExpiry:    uint64(index),
+		stride:        uint64(count),
+	}
+}
+
+func (generator *generator) generateRequest() *request {
+	target := generator.population.drawChannel(generator.random)
+	generator.buffer = generator.buffer[:0]
+	generator.request = request{
+		operation: generator.mix.drawOperation(generator.random),
+		tenant:    target.tenant,
+		write:     Write{Mutations: generator.request.write.Mutations[:0]},
+	}
+	generator.nextWriteID += generator.stride
+	switch generator.request.operation {
+	case operationMessage:
+		generator.generateMessage(target)
+	case operationEdit:
+		sequence := generator.drawRecentSequence(target)
+		if commit := target.lastCommit.Load(); generator.config.HasConditionalEdits && commit != 0 {
+			sequence, generator.request.write.IfTimestamp = target.lastSequence.Load(), client.Timestamp(commit)
+		}
+		generator.addPut(target, kindMessage, sequence, drawMessageSize(generator.random, generator.config.ValueBytes))
+	case operationDelete:
+		key := generator.keepBytes(appendRowKey(generator.buffer, target, kindMessage, generator.drawRecentSequence(target)))
+		generator.request.write.Mutations = append(generator.request.write.Mutations, Mutation{Key: key, IsDelete: true})
+	case operationRangeDelete:
+		generator.generateRangeDelete(target)
+	default:
+		generator.request.readSpan.Start = generator.keepBytes(appendKindKey(generator.buffer, target, kindMessage))
+		generator.request.readSpan.End = generator.keepBytes(appendKindKey(generator.buffer, target, kindMessage+1))
+	}
+	return &generator.request
+}
+
+// keepBytes takes the buffer after an append, and returns the appended part.
+func (generator *generator) keepBytes(extended []byte) []byte {
+	appended := extended[len(generator.buffer):len(extended):len(extended)]
+	generator.buffer = extended
+	return appended
+}
+
+func (generator *generator) addPut(target *channel, kind, sequence uint64, valueBytes int) {
+	key := generator.keepBytes(appendRowKey(generator.buffer, target, kind, sequence))
+	value := generator.keepBytes(appendValue(generator.buffer, generator.random, generator.nextWriteID, valueBytes))
+	generator.request.write.Mutations = append(generator.request.write.Mutations, Mutation{Key: key, Value: value})
+	generator.request.rowCount++
+	if !target.tenant.isWritten.Load() {
+		target.tenant.isWritten.Store(true)
+	}
+}
+
+func (generator *generator) drawRecentSequence(target *channel) uint64 {
+	messageCount := uint64(target.messageCount.Load())
+	age := uint64(generator.random.Float64() * float64(min(messageCount, recentMessageCount)))
+	return generator.firstSequence + messageCount - age
+}
+
+func (generator *generator) generateMessage(target *channel) {
+	request := &generator.request
+	request.channel, request.sequence = target, generator.firstSequence+uint64(target.messageCount.Add(1))
+	generator.addPut(target, kindMessage, request.sequence, drawMessageSize(generator.random, generator.config.ValueBytes))
+	generator.addPut(target, kindIndex, generator.random.Uint64(), indexValueBytes)
+	if generator.random.Float64() < generator.config.CrossShardShare {
+		request.distantTenant = target.tenant.distant
+		generator.addPut(&request.distantTenant.channels[0], kindMention, generator.nextWriteID, indexValueBytes)
+	}
+}
+
+func (generator *generator) generateRangeDelete(target *channel) {
+	request := &generator.request
+	choice, isTie := generator.random.Float64(), generator.random.Float64() < generator.config.TieShare
+	if isTie && choice >= expiryShare {
+		request.write.Cutoff = client.Timestamp(target.lastCommit.Load())
+	}
+	var span client.Span
+	switch {
+	case choice < expiryShare:
+		tenants := generator.population.ownTenants
+		request.tenant = tenants[generator.nextExpiry%uint64(len(tenants))]
+		generator.nextExpiry += generator.stride
+		request.write.WrittenBefore = time.Now().Add(-generator.config.Retention)
+		span = newTupleSpan(request.tenant.key)
+	case choice < trimShare:
+		lastSequence := generator.drawRecentSequence(target)
+		if request.write.Cutoff != 0 {
+			lastSequence = target.lastSequence.Load()
+		}
+		span.Start = appendKindKey(nil, target, kindMessage)
+		span.End = tuple.AppendUint(appendKindKey(nil, target, kindMessage), lastSequence+1)
+	case choice < channelPurgeShare:
+		span = newTupleSpan(appendChannelKey(nil, target))
+	default:
+		span = newTupleSpan(target.tenant.key)
+	}
+	request.write.RangeDeletes = []client.Span{span}
+}

@@ -1,0 +1,91 @@
+package workload
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/tuple"
+)
+
+// The kinds of row, which are the third element of a key (tenant, channel, kind, sequence).
+const (
+	kindMessage = iota
+	kindIndex
+	// kindMention is the extra row of a cross-shard write.
+	kindMention
+)
+
+const (
+	// tenantNamePrefix keeps the workload's range deletes away from other data.
+	tenantNamePrefix = "load-"
+	tenantDigitCount = 6
+
+	// writeIDBytes is the length of the number with which every value begins. IDs start at the
+	// run's start time in nanoseconds, so a lower ID marks a row of an earlier run.
+	writeIDBytes    = 8
+	indexValueBytes = 24
+	// sizeDeviation is the standard deviation of the logarithm of a message's size.
+	sizeDeviation = 0.8
+)
+
+func getTenantKey(tenantNumber int) []byte {
+	return tuple.AppendString(nil, fmt.Sprintf("%s%0*d", tenantNamePrefix, tenantDigitCount, tenantNumber))
+}
+
+// parseTenantNumber returns the tenant of a key that this package encoded.
+func parseTenantNumber(key string) (int, bool) {
+	digits, found := strings.CutPrefix(key[min(len(key), 1):], tenantNamePrefix)
+	if !found || len(digits) < tenantDigitCount {
+		return 0, false
+	}
+	number, err := strconv.Atoi(digits[:tenantDigitCount])
+	return number, err == nil
+}
+
+func newTupleSpan(prefix []byte) client.Span { return client.NewSpan(tuple.GetSpan(prefix)) }
+
+func appendChannelKey(key []byte, target *channel) []byte {
+	return tuple.AppendUint(append(key, target.tenant.key...), uint64(target.number))
+}
+
+func appendKindKey(key []byte, target *channel, kind uint64) []byte {
+	return tuple.AppendUint(appendChannelKey(key, target), kind)
+}
+
+func appendRowKey(key []byte, target *channel, kind, sequence uint64) []byte {
+	return tuple.AppendUint(appendKindKey(key, target, kind), sequence)
+}
+
+// getRandomBytes returns the source of value contents. It is large enough that two values in one
+// table block rarely share a substring.
+var getRandomBytes = sync.OnceValue(func() []byte {
+	content := make([]byte, 4<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content) // It never fails.
+	return content
+})
+
+func drawMessageSize(random *rand.Rand, meanBytes int) int {
+	size := float64(meanBytes) * math.Exp(sizeDeviation*random.NormFloat64()-sizeDeviation*sizeDeviation/2)
+	return max(writeIDBytes, int(min(size+0.5, maxValueBytes)))
+}
+
+// appendValue appends size bytes: writeID, then random chunks that each occur twice, so that the
+// value compresses about 2:1.
+func appendValue(value []byte, random *rand.Rand, writeID uint64, size int) []byte {
+	const maxChunkBytes = 512
+	source := getRandomBytes()
+	end := len(value) + size
+	value = binary.BigEndian.AppendUint64(value, writeID)
+	for len(value) < end {
+		chunkBytes := min((end-len(value)+1)/2, maxChunkBytes)
+		chunk := source[random.IntN(len(source)-maxChunkBytes):][:chunkBytes]
+		value = append(append(value, chunk...), chunk...)
+	}
+	return value[:end]
+}

@@ -1,0 +1,80 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Schedule is the timing of Run.
+type Schedule struct {
+	// WarmUp is checked but not measured.
+	WarmUp, Duration time.Duration
+	// OnProgress, if set, is called about once a second.
+	OnProgress func(Progress)
+}
+
+// Progress describes the last second of a run.
+type Progress struct {
+	Measurement
+	Elapsed        time.Duration
+	IsWarmUp       bool
+	ViolationCount int
+}
+
+// Report is the result of Run.
+type Report struct {
+	Profile string `json:"profile"`
+	Seed    uint64 `json:"seed"`
+	// OfferedRate is zero for a saturating run.
+	OfferedRate float64 `json:"offered_rows_per_second"`
+	Measurement
+	ViolationCount int   `json:"violation_count"`
+	Check          Check `json:"check"`
+}
+
+// Run generates load for the scheduled time or until ctx ends, then reads back the checked
+// tenants. If that or the CPU measurement fails, it returns both a report and an error.
+func Run(ctx context.Context, database Database, config Config, schedule Schedule) (*Report, error) {
+	// An interrupted run is still completed and checked.
+	finishContext := context.WithoutCancel(ctx)
+	runner, err := NewRunner(finishContext, database, config)
+	if err != nil {
+		return nil, err
+	}
+	defer runner.Close()
+	if _, err := database.GetCPUTime(ctx); err != nil {
+		return nil, fmt.Errorf("read the servers' CPU time: %w", err)
+	}
+	if schedule.WarmUp > 0 {
+		runner.StartLoad()
+		runner.reportProgress(ctx, schedule, true, schedule.WarmUp)
+	}
+	window, startError := runner.StartCPUWindow(finishContext)
+	if schedule.WarmUp == 0 {
+		runner.StartLoad()
+	}
+	runner.reportProgress(ctx, schedule, false, schedule.Duration)
+	runner.StopLoad()
+	measurement, stopError := window.StopWithCPU(finishContext)
+	_, verifyError := runner.VerifyRows(finishContext, VerifyOptions{})
+	check := runner.Close()
+	return &Report{
+		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate,
+		Measurement: measurement, ViolationCount: check.ViolationCount, Check: check,
+	}, errors.Join(startError, stopError, verifyError)
+}
+
+func (runner *Runner) reportProgress(ctx context.Context, schedule Schedule, isWarmUp bool, duration time.Duration) {
+	startTime := time.Now()
+	for elapsed := time.Duration(0); elapsed < duration && ctx.Err() == nil; {
+		elapsed = min(elapsed+time.Second, duration)
+		window := runner.StartWindow()
+		_ = SleepFor(ctx, time.Until(startTime.Add(elapsed))) // The loop checks ctx.
+		measurement := window.Stop()
+		if schedule.OnProgress != nil {
+			schedule.OnProgress(Progress{measurement, elapsed, isWarmUp, runner.recorder.getReport().ViolationCount})
+		}
+	}
+}
