@@ -36,6 +36,7 @@ type writeBuffer struct {
 	root *innerNode
 	// memoryBytes counts chunks and nodes; rawBytes counts keys and values.
 	memoryBytes, rawBytes int64
+	minTimestamp          hlc.Timestamp
 }
 
 // recordReference is a chunk index in the high 32 bits and an offset in the low 32 bits.
@@ -137,6 +138,9 @@ func (buffer *writeBuffer) addEntry(entry *table.Entry) int64 {
 	}
 	buffer.mutex.Lock()
 	previousBytes := buffer.memoryBytes
+	if buffer.root == nil || entry.Timestamp < buffer.minTimestamp {
+		buffer.minTimestamp = entry.Timestamp
+	}
 	buffer.insertRecord(entry, buffer.appendRecord(entry))
 	growth := buffer.memoryBytes - previousBytes
 	buffer.mutex.Unlock()

@@ -80,6 +80,16 @@ func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*t
 	return builder, flushed, err
 }
 
+func (checkpoint *Checkpoint) makeChange(kind manifestpb.ChangeKind, base *version, spec TreeSpec) *manifestpb.Change {
+	minTimestamp := hlc.MaxTimestamp
+	for _, buffer := range checkpoint.buffers {
+		minTimestamp = min(minTimestamp, buffer.minTimestamp)
+	}
+	change := spec.makeChange(kind, checkpoint.gcThreshold)
+	change.Checkpoint.ShadowedFrom = lowerShadowedFrom(base.record, checkpoint.gcThreshold, minTimestamp, base.tables)
+	return change
+}
+
 func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 	tree := checkpoint.tree
 	tree.commitMutex.Lock()
@@ -90,7 +100,7 @@ func (checkpoint *Checkpoint) commitTables(flushed []liveTable) error {
 	}
 	defer view.Release()
 	spec := TreeSpec{tree.shardID, tree.replicaID, view.span, checkpoint.metadata}
-	change := spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, checkpoint.gcThreshold)
+	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_ADVANCE, view.version, spec)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(checkpoint.added)
 	staged := tree.engine.stageVersion(view.record, change, slices.Concat(view.tables, flushed), checkpoint.tombstones)
 	if err := tree.engine.commitVersions(staged); err != nil {

@@ -135,11 +135,12 @@ func (compaction *Compaction) mergeTables() error {
 	for _, live := range outputs {
 		engine.compactedBytes.Add(live.file.FileBytes)
 	}
-	return compaction.commitTables(outputs)
+	return compaction.commitTables(outputs, base.gcThreshold, others)
 }
 
-// commitTables puts outputs at the position of the first input.
-func (compaction *Compaction) commitTables(outputs []liveTable) error {
+// commitTables puts outputs at the position of the first input. threshold and others are the GC
+// threshold and the remaining tables of the version that was merged.
+func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Timestamp, others []liveTable) error {
 	tree := compaction.tree
 	tree.commitMutex.Lock()
 	defer tree.commitMutex.Unlock()
@@ -160,6 +161,14 @@ func (compaction *Compaction) commitTables(outputs []liveTable) error {
 		}
 	}
 	change := &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_COMPACT, Checkpoint: &manifestpb.Checkpoint{ShardId: view.record.ShardId}}
+	shadowedFrom := lowerShadowedFrom(view.record, threshold, getMinTimestamp(compaction.inputs), others)
+	if shadowedFrom != 0 && getMinTimestamp(others) > threshold {
+		// Every version at or below the threshold was merged. Only a later flush may have dropped one.
+		if shadowedFrom = max(shadowedFrom, uint64(threshold)+1); view.gcThreshold == threshold {
+			shadowedFrom = 0
+		}
+	}
+	change.Checkpoint.ShadowedFrom = shadowedFrom
 	staged := tree.engine.stageVersion(view.record, change, tables, view.published)
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err

@@ -156,11 +156,7 @@ type garbageFilter struct {
 // outside input; its buffers outside input hold only versions above the threshold.
 func openGarbageFilter(input mergeInput, otherTables []liveTable) *garbageFilter {
 	input.mode = table.ModeBulk
-	filter := &garbageFilter{merger: openMerger(&input), threshold: input.timestamp, otherMinTimestamp: hlc.MaxTimestamp}
-	for _, other := range otherTables {
-		filter.otherMinTimestamp = min(filter.otherMinTimestamp, other.file.MinTimestamp)
-	}
-	return filter
+	return &garbageFilter{merger: openMerger(&input), threshold: input.timestamp, otherMinTimestamp: getMinTimestamp(otherTables)}
 }
 
 func (filter *garbageFilter) nextEntry() *table.Entry {

@@ -74,7 +74,7 @@ func (checkpoint *Checkpoint) stageChild(parent *version, spec TreeSpec, flushed
 		return !live.file.Span.Overlaps(spec.Span)
 	})
 	index := checkpoint.tombstones.Clip(spec.Span)
-	change := spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, checkpoint.gcThreshold)
+	change := checkpoint.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, parent, spec)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(listTombstonesAbove(index, hlc.Timestamp(parent.record.TombstonesDroppedThrough)))
 	return parent.engine.stageVersion(parent.record, change, tables, index)
 }

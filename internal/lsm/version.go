@@ -107,10 +107,34 @@ func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *mani
 	merged := manifest.MergeChange(previous, change)
 	droppedThrough := max(computeDroppedThrough(merged, tables), hlc.Timestamp(previous.GetTombstonesDroppedThrough()))
 	update.TombstonesDroppedThrough = uint64(droppedThrough)
+	erasedThrough := min(droppedThrough, computeUnshadowedThrough(getRecordSpan(merged), tables))
+	if getMinTimestamp(tables) > hlc.Timestamp(merged.GcThreshold) {
+		update.ShadowedFrom = 0
+	} else if update.ShadowedFrom != 0 {
+		erasedThrough = min(erasedThrough, hlc.Timestamp(update.ShadowedFrom-1))
+	}
 	// What was erased stays erased, because later writes are above the threshold.
-	update.ErasedThrough = max(previous.GetErasedThrough(), update.ErasedThrough,
-		uint64(min(droppedThrough, computeUnshadowedThrough(getRecordSpan(merged), tables))))
+	update.ErasedThrough = max(previous.GetErasedThrough(), uint64(erasedThrough))
 	return stagedVersion{change, engine.makeVersion(manifest.MergeChange(previous, change), tables, tombstones)}
+}
+
+func getMinTimestamp(tables []liveTable) hlc.Timestamp {
+	result := hlc.MaxTimestamp
+	for _, live := range tables {
+		result = min(result, live.file.MinTimestamp)
+	}
+	return result
+}
+
+// lowerShadowedFrom returns the ShadowedFrom of record after a merge at threshold whose inputs
+// start at inputMinTimestamp. The merge may have dropped a version that shadows one in others,
+// and the remaining tables no longer show since when that one has been garbage.
+func lowerShadowedFrom(record *manifestpb.Checkpoint, threshold, inputMinTimestamp hlc.Timestamp, others []liveTable) uint64 {
+	shadowedFrom := max(inputMinTimestamp, getMinTimestamp(others))
+	if shadowedFrom > threshold || (record.ShadowedFrom != 0 && record.ShadowedFrom < uint64(shadowedFrom)) {
+		return record.ShadowedFrom
+	}
+	return uint64(shadowedFrom)
 }
 
 // computeDroppedThrough returns the highest timestamp, at most the GC threshold, such that no

@@ -141,7 +141,8 @@ func MergeChange(previous *manifestpb.Checkpoint, change *manifestpb.Change) *ma
 	return &manifestpb.Checkpoint{
 		ShardId: base.ShardId, ReplicaId: base.ReplicaId, Start: base.Start, End: base.End,
 		Metadata: base.Metadata, GcThreshold: base.GcThreshold,
-		Tables: update.Tables, ErasedThrough: update.ErasedThrough, TombstonesDroppedThrough: update.TombstonesDroppedThrough,
+		Tables: update.Tables, ErasedThrough: update.ErasedThrough, ShadowedFrom: update.ShadowedFrom,
+		TombstonesDroppedThrough: update.TombstonesDroppedThrough,
 		TombstoneBatches: slices.DeleteFunc(slices.Concat(batches, update.TombstoneBatches), func(batch *manifestpb.TombstoneBatch) bool {
 			return batch.MaxCommit <= update.TombstonesDroppedThrough
 		}),

@@ -29,7 +29,7 @@ const (
 	ChangeKind_CHANGE_KIND_REPLACE ChangeKind = 1
 	// As REPLACE, but adds tombstone_batches to the earlier ones.
 	ChangeKind_CHANGE_KIND_ADVANCE ChangeKind = 2
-	// Replaces only tables, erased_through and tombstones_dropped_through.
+	// Replaces only tables, erased_through, tombstones_dropped_through and shadowed_from.
 	ChangeKind_CHANGE_KIND_COMPACT ChangeKind = 3
 	// Removes the shard's checkpoint. Only shard_id is set.
 	ChangeKind_CHANGE_KIND_REMOVE ChangeKind = 4
@@ -195,8 +195,10 @@ type Checkpoint struct {
 	// Oldest first.
 	Tables           []*Table          `protobuf:"bytes,9,rep,name=tables,proto3" json:"tables,omitempty"`
 	TombstoneBatches []*TombstoneBatch `protobuf:"bytes,10,rep,name=tombstone_batches,json=tombstoneBatches,proto3" json:"tombstone_batches,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not zero, a version at or above this timestamp was dropped, and one that it shadowed may remain.
+	ShadowedFrom  uint64 `protobuf:"fixed64,11,opt,name=shadowed_from,json=shadowedFrom,proto3" json:"shadowed_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -297,6 +299,13 @@ func (x *Checkpoint) GetTombstoneBatches() []*TombstoneBatch {
 		return x.TombstoneBatches
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetShadowedFrom() uint64 {
+	if x != nil {
+		return x.ShadowedFrom
+	}
+	return 0
 }
 
 type Table struct {
@@ -432,7 +441,7 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tidemark.manifest.ChangeKindR\x04kind\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1d.tidemark.manifest.CheckpointR\n" +
-	"checkpoint\"\x94\x03\n" +
+	"checkpoint\"\xb9\x03\n" +
 	"\n" +
 	"Checkpoint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -446,7 +455,8 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x1atombstones_dropped_through\x18\b \x01(\x06R\x18tombstonesDroppedThrough\x120\n" +
 	"\x06tables\x18\t \x03(\v2\x18.tidemark.manifest.TableR\x06tables\x12N\n" +
 	"\x11tombstone_batches\x18\n" +
-	" \x03(\v2!.tidemark.manifest.TombstoneBatchR\x10tombstoneBatches\"B\n" +
+	" \x03(\v2!.tidemark.manifest.TombstoneBatchR\x10tombstoneBatches\x12#\n" +
+	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\"B\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
 	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\"~\n" +
