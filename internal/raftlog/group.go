@@ -1,0 +1,205 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// slot locates one entry's data. It has no pointers, so the garbage collector skips the index.
+type slot struct {
+	term, segment            uint64
+	offset, length, checksum uint32
+	entryType                raftpb.EntryType
+}
+
+// Group is one replica's part of the log. Its methods Entries, Term, FirstIndex and LastIndex
+// follow raft.Storage.
+type Group struct {
+	log      *Log
+	key      GroupKey
+	state    HardState
+	isOpened bool
+	// slots[i] is the entry at baseIndex+1+i. The entry at baseIndex had baseTerm.
+	baseIndex, baseTerm uint64
+	slots               []slot
+	// cache holds the entries of the last len(cache) slots, among them all that are not durable.
+	cache      []*raftpb.Entry
+	entryBytes int64
+}
+
+// Append atomically sets the hard state and adds consecutive entries, replacing any at or above
+// the first one's index. They are readable at once and must not be modified. lowestTimestamp is
+// the lowest timestamp of a version in them, or zero if they hold none.
+// Without entries, Append starts no write until Sync is called.
+func (group *Group) Append(entries []*raftpb.Entry, state HardState, lowestTimestamp hlc.Timestamp) {
+	record := group.makeStateRecord(state)
+	if len(entries) == 0 {
+		group.writeRecord(&record, nil, 0)
+		return
+	}
+	previousIndex, lastIndex := entries[0].GetIndex()-1, record.PreviousIndex
+	if previousIndex < group.baseIndex || previousIndex > lastIndex {
+		panic(fmt.Sprintf("append at index %d to the log of shard %d, which holds (%d, %d]",
+			previousIndex+1, group.key.ShardID, group.baseIndex, lastIndex))
+	}
+	record.PreviousIndex, record.PreviousTerm = previousIndex, group.getTerm(previousIndex)
+	group.writeRecord(&record, entries, lowestTimestamp)
+	group.log.requestWrite()
+}
+
+// makeStateRecord returns a record that keeps every entry.
+func (group *Group) makeStateRecord(state HardState) Record {
+	lastIndex := group.getLastIndex()
+	return Record{Key: group.key, State: state, PreviousIndex: lastIndex, PreviousTerm: group.getTerm(lastIndex)}
+}
+
+// writeRecord encodes record and entries into the open batch, and applies them.
+func (group *Group) writeRecord(record *Record, entries []*raftpb.Entry, lowestTimestamp hlc.Timestamp) {
+	log := group.log
+	if !group.isOpened && !record.IsRemoval {
+		panic(fmt.Sprintf("write to the removed log of shard %d", group.key.ShardID))
+	}
+	batch := log.getOpenBatch()
+	batch.buffer = appendRecordHeader(batch.buffer, record, len(entries))
+	group.applyRecordHeader(record)
+	for _, entry := range entries {
+		batch.buffer = appendEntry(batch.buffer, entry)
+		offset := int(batch.getEnd()) - len(entry.Data)
+		group.addSlot(batch.segment, RecordEntry{entry.GetTerm(), entry.GetType(), offset, entry.Data})
+		log.stats.CacheBytes += getCacheCost(entry)
+	}
+	group.cache = append(group.cache, entries...)
+	log.stats.AppendedCount += uint64(len(entries))
+	batch.segment.length = batch.getEnd()
+	if lowestTimestamp != 0 {
+		batch.header.lowestTimestamp = min(batch.header.lowestTimestamp, lowestTimestamp)
+		batch.segment.addTimestamp(lowestTimestamp)
+	}
+}
+
+// applyRecordHeader applies all of record but its entries, both live and during recovery.
+func (group *Group) applyRecordHeader(record *Record) {
+	group.state = record.State
+	if !record.IsRemoval && group.hasEntry(record.PreviousIndex, record.PreviousTerm) {
+		group.discardSuffix(int(record.PreviousIndex - group.baseIndex))
+		return
+	}
+	group.discardSuffix(0)
+	group.baseIndex, group.baseTerm = record.PreviousIndex, record.PreviousTerm
+	if record.IsRemoval {
+		log := group.log
+		group.isOpened = false
+		delete(log.groupsByKey, group.key)
+		log.groups = slices.DeleteFunc(log.groups, func(other *Group) bool { return other == group })
+	}
+}
+
+func (group *Group) addSlot(segment *segment, entry RecordEntry) {
+	group.slots = append(group.slots, slot{
+		term: entry.Term, segment: segment.header.Number, offset: uint32(entry.Offset),
+		length: uint32(len(entry.Data)), checksum: computeChecksum(entry.Data), entryType: entry.Type,
+	})
+	group.entryBytes += int64(len(entry.Data))
+	segment.entryCount++
+}
+
+// discardSuffix keeps the first keptCount entries. The segments of the others stay until the
+// record that discards them, in the newest batch, is durable.
+func (group *Group) discardSuffix(keptCount int) {
+	for _, discarded := range group.slots[keptCount:] {
+		group.releaseSlot(discarded).releaseSequence = group.log.lastSequence
+	}
+	cachedCount := max(keptCount-group.getUncachedCount(), 0)
+	if cachedCount < len(group.cache) {
+		group.log.releaseEntries(group.cache[cachedCount:])
+		group.cache = group.cache[:cachedCount]
+	}
+	group.slots = group.slots[:keptCount]
+}
+
+func (group *Group) releaseSlot(released slot) *segment {
+	segment := group.log.getSegment(released.segment)
+	segment.entryCount--
+	group.entryBytes -= int64(released.length)
+	return segment
+}
+
+// Truncate drops the entries up to index, which a durable checkpoint must cover. It writes nothing,
+// so they can reappear after a restart.
+func (group *Group) Truncate(index uint64) {
+	index = min(index, group.getLastIndex())
+	if index <= group.baseIndex {
+		return
+	}
+	count := int(index - group.baseIndex)
+	group.uncachePrefix(count)
+	for _, truncated := range group.slots[:count] {
+		group.releaseSlot(truncated)
+	}
+	group.baseIndex, group.baseTerm = index, group.getTerm(index)
+	if kept := group.slots[count:]; len(kept) < count {
+		group.slots = append([]slot(nil), kept...)
+	} else {
+		group.slots = kept
+	}
+	group.log.retireSegments()
+}
+
+// Remove deletes the group, durably with the next write. It must not be appended to afterwards.
+func (group *Group) Remove() {
+	if group.log.groupsByKey[group.key] == group {
+		group.writeRecord(&Record{Key: group.key, IsRemoval: true}, nil, 0)
+		group.log.retireSegments()
+	}
+}
+
+// GetHardState returns the state of the last Append, durable or not.
+func (group *Group) GetHardState() HardState { return group.state }
+
+// GetBytes returns the total size of the entries' data.
+func (group *Group) GetBytes() int64 { return group.entryBytes }
+
+// FirstIndex returns the index after the last truncated entry.
+func (group *Group) FirstIndex() (uint64, error) { return group.baseIndex + 1, nil }
+
+// LastIndex returns the index of the last entry.
+func (group *Group) LastIndex() (uint64, error) { return group.getLastIndex(), nil }
+
+// Term returns the term of the entry at index, which may be the last truncated one.
+func (group *Group) Term(index uint64) (uint64, error) {
+	if index < group.baseIndex {
+		return 0, raft.ErrCompacted
+	}
+	if index > group.getLastIndex() {
+		return 0, raft.ErrUnavailable
+	}
+	return group.getTerm(index), nil
+}
+
+func (group *Group) getLastIndex() uint64 { return group.baseIndex + uint64(len(group.slots)) }
+
+func (group *Group) getTerm(index uint64) uint64 {
+	if index == group.baseIndex {
+		return group.baseTerm
+	}
+	return group.slots[index-group.baseIndex-1].term
+}
+
+func (group *Group) hasEntry(index, term uint64) bool {
+	actual, err := group.Term(index)
+	return err == nil && actual == term
+}
+
+// countEntriesBefore returns the number of entries that end at or before end.
+func (group *Group) countEntriesBefore(end position) int {
+	return sort.Search(len(group.slots), func(index int) bool {
+		entry := &group.slots[index]
+		return entry.segment > end.segment || entry.segment == end.segment && int64(entry.offset)+int64(entry.length) > end.offset
+	})
+}

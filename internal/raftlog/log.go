@@ -1,0 +1,257 @@
+// Package raftlog is a node's only write-ahead log. It holds the Raft entries and hard states of
+// all its replicas in one sequence of segment files, and makes them durable with one write and one
+// sync per batch. docs/formats/log.md specifies the files.
+//
+// A Log and its Groups belong to the event loop.
+package raftlog
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Defaults for the zero values of Options.
+const (
+	DefaultSegmentBytes = 16 << 20
+	DefaultCacheBytes   = 64 << 20
+)
+
+// Options configures a Log.
+type Options struct {
+	FS        env.FS
+	Directory string
+	Loop      env.Loop
+	Executor  env.Executor
+	// SegmentBytes is the size at which a segment is sealed, at most 1 GiB.
+	SegmentBytes int64
+	// CacheBytes bounds the memory of entries that are already durable.
+	CacheBytes int64
+	// Witness may be nil, in which case no group is verified after a restart.
+	Witness Witness
+	Random  *rand.Rand
+	// OnFailure runs on the loop, once, after an I/O error or a corrupt read. No Sync completes afterwards.
+	OnFailure func(error)
+}
+
+// GroupKey identifies one replica's log.
+type GroupKey struct {
+	ShardID   identity.ShardID
+	ReplicaID identity.ReplicaID
+}
+
+// HardState is Raft's persistent state, and whether the replica had completed the rejoin protocol.
+type HardState struct {
+	Term, Vote, Commit uint64
+	// IsVerified survives a restart only if the witness proves that the log was not rolled back.
+	IsVerified bool
+}
+
+// Stats describes a Log. The counts are cumulative since Open.
+type Stats struct {
+	// Bytes is the size of the live segments, and CacheBytes that of the entries in memory.
+	Bytes, CacheBytes                      int64
+	SegmentCount, SpareCount, GroupCount   int
+	SyncCount, WrittenBytes, AppendedCount uint64
+	// SyncTime is the total duration of the writes and syncs.
+	SyncTime                           time.Duration
+	RecycledCount, RetiredCount        uint64
+	CacheMissCount, CacheEvictionCount uint64
+	// Corruption is the damage at which recovery stopped, or nil. It matches ErrCorruption.
+	Corruption error
+	// HadTornTail reports that recovery discarded an incomplete last batch.
+	HadTornTail bool
+	// IsWitnessed reports that the recovered log reached the witness's position.
+	IsWitnessed bool
+}
+
+// Log is the shared write-ahead log.
+type Log struct {
+	options                Options
+	lineage, parentLineage uint64
+	stats                  Stats
+
+	groupsByKey map[GroupKey]*Group
+	groups      []*Group // In order of creation.
+
+	// segments are consecutive, oldest first, and never empty after Open. The last receives appends.
+	segments []*segment
+	// spares are retired files that wait to be overwritten or removed.
+	spares []*segment
+	// Segments numbered up to eraseThrough are removed instead of recycled, and spares likewise.
+	eraseThrough uint64
+	isRetiring   bool
+
+	// batches are not yet durable. The first is being written if isWriting is set.
+	batches      []*batch
+	freeBatches  []*batch
+	lastSequence uint64 // Of the newest batch.
+	// syncedSequence is the newest durable batch, and syncedEnd the position after it.
+	syncedSequence uint64
+	syncedEnd      position
+	// Batches up to requestedSequence are written without a further call.
+	requestedSequence uint64
+	waiters           []syncWaiter
+	isWriting         bool
+	writeStartTime    time.Duration
+	// isSubmitScheduled is set while a call of submitBatch is due, and until FinishRecovery.
+	isSubmitScheduled bool
+	submitCallback    func()
+
+	hasFailed bool
+	// Tasks hold closeMutex for reading, so that Close waits for those that have started.
+	closeMutex sync.RWMutex
+	isClosed   bool
+}
+
+// OpenGroup returns the log of a replica whose state machine is checkpointed at checkpointIndex.
+// The entries are kept if they include that index, or start right after it, with checkpointTerm.
+// Otherwise they are discarded. Term and Commit are raised to the checkpoint's.
+// Call it at startup, for a new replica, and again after installing a snapshot.
+func (log *Log) OpenGroup(key GroupKey, checkpointIndex, checkpointTerm uint64) *Group {
+	group := log.getOrCreateGroup(key)
+	group.isOpened = true
+	record := Record{Key: key, State: group.state, PreviousIndex: checkpointIndex, PreviousTerm: checkpointTerm}
+	if record.State.Term < checkpointTerm {
+		record.State.Term, record.State.Vote = checkpointTerm, 0
+	}
+	if group.hasEntry(checkpointIndex, checkpointTerm) {
+		record.State.Commit = min(max(record.State.Commit, checkpointIndex), group.getLastIndex())
+		group.state = record.State
+		return group
+	}
+	if checkpointIndex < group.baseIndex {
+		// The log was truncated for a later checkpoint, so the state machine was rolled back.
+		record.State.IsVerified = false
+	}
+	record.State.Commit = checkpointIndex
+	group.writeRecord(&record, nil, 0)
+	log.retireSegments()
+	return group
+}
+
+func (log *Log) getOrCreateGroup(key GroupKey) *Group {
+	group := log.groupsByKey[key]
+	if group == nil {
+		group = &Group{log: log, key: key}
+		log.groupsByKey[key] = group
+		log.groups = append(log.groups, group)
+	}
+	return group
+}
+
+// FinishRecovery removes the groups that were not opened, and returns their number.
+// The log starts no write before this call.
+func (log *Log) FinishRecovery() int {
+	removedCount := 0
+	for _, group := range slices.Clone(log.groups) {
+		if !group.isOpened {
+			group.Remove()
+			removedCount++
+		}
+	}
+	log.options.Loop.Post(func() {
+		log.submitBatch()
+		log.retireSegments()
+	})
+	return removedCount
+}
+
+// GetBytes returns the size of the live segments.
+func (log *Log) GetBytes() int64 {
+	var totalBytes int64
+	for _, segment := range log.segments {
+		totalBytes += segment.length
+	}
+	return totalBytes
+}
+
+// Pin names a group that keeps the oldest segment alive until it is truncated to LastIndex.
+type Pin struct {
+	Key       GroupKey
+	LastIndex uint64
+}
+
+// GetPinningGroups returns the groups that have entries in the oldest segment that has any.
+func (log *Log) GetPinningGroups() []Pin {
+	oldest := slices.IndexFunc(log.segments, func(segment *segment) bool { return segment.entryCount > 0 })
+	if oldest < 0 {
+		return nil
+	}
+	var pins []Pin
+	for _, group := range log.groups {
+		if count := group.countEntriesBefore(position{segment: log.segments[oldest].header.Number + 1}); count > 0 {
+			pins = append(pins, Pin{group.key, group.baseIndex + uint64(count)})
+		}
+	}
+	return pins
+}
+
+// GetLowestTimestamp returns the lowest timestamp passed with any entry whose bytes may still be
+// in a file, recycled files included, or hlc.MaxTimestamp if there is none.
+func (log *Log) GetLowestTimestamp() hlc.Timestamp { return log.getContents().lowestTimestamp }
+
+// GetOldestSegmentAge returns the age of the oldest segment whose tagged entries may still be in a file, or zero.
+func (log *Log) GetOldestSegmentAge() time.Duration {
+	return max(log.options.Loop.GetMonotonicTime()-log.getContents().creationTime, 0)
+}
+
+func (log *Log) getContents() contents {
+	all := noContents
+	for _, segment := range slices.Concat(log.segments, log.spares) {
+		all = all.merge(segment.own).merge(segment.stale)
+	}
+	return all
+}
+
+// GetSyncDelay returns the age of the write in progress, or zero.
+func (log *Log) GetSyncDelay() time.Duration {
+	if !log.isWriting {
+		return 0
+	}
+	return log.options.Loop.GetMonotonicTime() - log.writeStartTime
+}
+
+// GetStats returns the log's sizes and counters.
+func (log *Log) GetStats() Stats {
+	stats := log.stats
+	stats.Bytes = log.GetBytes()
+	stats.SegmentCount, stats.SpareCount, stats.GroupCount = len(log.segments), len(log.spares), len(log.groups)
+	return stats
+}
+
+func (log *Log) reportFailure(err error) {
+	if !log.hasFailed && !log.isClosed {
+		log.hasFailed = true
+		log.options.OnFailure(err)
+	}
+}
+
+// runUnlessClosed runs the I/O of a task.
+func (log *Log) runUnlessClosed(operation func() error) error {
+	log.closeMutex.RLock()
+	defer log.closeMutex.RUnlock()
+	if log.isClosed {
+		return errors.New("log is closed")
+	}
+	return operation()
+}
+
+// Close waits for the I/O in progress and closes the files, but not the witness. It syncs nothing,
+// and pending Sync callbacks never run. It may be called after the loop has stopped.
+func (log *Log) Close() error {
+	log.closeMutex.Lock()
+	defer log.closeMutex.Unlock()
+	log.isClosed = true
+	var err error
+	for _, segment := range slices.Concat(log.segments, log.spares) {
+		err = errors.Join(err, segment.closeFile())
+	}
+	return err
+}

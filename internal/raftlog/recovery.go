@@ -1,0 +1,144 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+)
+
+// maxSegmentBytes keeps offsets within 32 bits.
+const maxSegmentBytes = 1 << 30
+
+// Open recovers the log in options.Directory, or creates it. It blocks on I/O. After corruption
+// it keeps the valid prefix and reports the damage in GetStats.
+func Open(options Options) (*Log, error) {
+	options.SegmentBytes = min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes)
+	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	log := &Log{options: options, groupsByKey: map[GroupKey]*Group{}, isSubmitScheduled: true}
+	log.submitCallback = log.submitBatch
+	if err := log.recoverFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log in %s: %w", options.Directory, err), log.Close())
+	}
+	return log, nil
+}
+
+func (log *Log) recoverFiles() error {
+	if err := log.options.FS.MakeDirectory(log.options.Directory); err != nil {
+		return err
+	}
+	summary, err := Scan(log.options.FS, log.options.Directory, log.replayRecord)
+	if err != nil {
+		return err
+	}
+	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
+	log.checkWitness(summary)
+	if err := log.removeObsoleteFiles(summary.obsoleteNames); err != nil {
+		return err
+	}
+	nextNumber := uint64(1)
+	for index, recovered := range summary.Segments {
+		if err := log.adoptSegment(recovered, index == len(summary.Segments)-1); err != nil {
+			return err
+		}
+		nextNumber = recovered.Number + 1
+	}
+	// The new segment makes the new lineage, and the IsVerified flags that checkWitness cleared, durable.
+	log.lastSequence = summary.getLastSequence()
+	first := log.startSegment(nextNumber, nil)
+	if err := log.writeBatch(first); err != nil {
+		return err
+	}
+	log.markDurable(first)
+	return nil
+}
+
+func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
+	segment := log.getOrAddSegment(segmentNumber)
+	group := log.getOrCreateGroup(record.Key)
+	group.applyRecordHeader(record)
+	if !record.IsRemoval {
+		for _, entry := range record.Entries {
+			group.addSlot(segment, entry)
+		}
+	}
+}
+
+// getOrAddSegment returns a recovered segment, and adds those up to it that had no records.
+func (log *Log) getOrAddSegment(number uint64) *segment {
+	newSegment := func(number uint64) *segment {
+		return &segment{header: SegmentHeader{Number: number}, own: noContents, stale: noContents}
+	}
+	if len(log.segments) == 0 {
+		log.segments = append(log.segments, newSegment(number))
+	}
+	for number < log.segments[0].header.Number {
+		log.segments = slices.Insert(log.segments, 0, newSegment(log.segments[0].header.Number-1))
+	}
+	for number > log.getActiveSegment().header.Number {
+		log.segments = append(log.segments, newSegment(log.getActiveSegment().header.Number+1))
+	}
+	return log.getSegment(number)
+}
+
+// checkWitness starts a new lineage, and clears the IsVerified flags unless the log holds every
+// batch that was ever acknowledged.
+func (log *Log) checkWitness(summary *Summary) {
+	log.lineage = log.options.Random.Uint64() | 1
+	if log.options.Witness != nil && summary.Corruption == nil && len(summary.Segments) > 0 {
+		lineage, sequence := log.options.Witness.Load()
+		last := summary.Segments[len(summary.Segments)-1]
+		// The parent matches if an earlier Open passed this check and died before it updated the witness.
+		if lineage != 0 && (lineage == last.Lineage || lineage == last.ParentLineage) && summary.getLastSequence() >= sequence {
+			log.stats.IsWitnessed, log.parentLineage = true, lineage
+			return
+		}
+	}
+	for _, group := range log.groups {
+		group.state.IsVerified = false
+	}
+}
+
+// removeObsoleteFiles removes the newest first, so that a crash leaves no gap between segments.
+// The first sync also makes the names that Scan saw durable.
+func (log *Log) removeObsoleteFiles(names []string) error {
+	fileSystem, directory := log.options.FS, log.options.Directory
+	if err := fileSystem.SyncDirectory(directory); err != nil {
+		return err
+	}
+	for _, name := range slices.Backward(names) {
+		if err := fileSystem.Remove(path.Join(directory, name)); err != nil {
+			return err
+		}
+		if err := fileSystem.SyncDirectory(directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// adoptSegment opens a recovered segment and cuts off what follows its valid batches. It rewrites
+// the log's last batch: after a failed sync, the page cache can hold data that the disk never gets.
+func (log *Log) adoptSegment(recovered SegmentSummary, isLast bool) error {
+	segment := log.getOrAddSegment(recovered.Number)
+	segment.header, segment.length = recovered.SegmentHeader, recovered.ValidBytes
+	age := log.options.Loop.GetWallTime().Sub(recovered.CreationTime.ToTime())
+	segment.creationTime = log.options.Loop.GetMonotonicTime() - max(age, 0)
+	segment.addTimestamp(recovered.LowestTimestamp)
+	var err error
+	if segment.file, err = log.options.FS.Open(log.getPath(recovered.Number, segmentSuffix)); err != nil {
+		return err
+	}
+	if err := segment.file.Truncate(recovered.ValidBytes); err != nil {
+		return err
+	}
+	if !isLast {
+		return segment.file.Sync()
+	}
+	lastBatch := make([]byte, recovered.ValidBytes-recovered.lastBatchOffset)
+	if count, err := segment.file.ReadAt(lastBatch, recovered.lastBatchOffset); count < len(lastBatch) {
+		return err
+	}
+	return writeDurably(segment.file, lastBatch, recovered.lastBatchOffset)
+}

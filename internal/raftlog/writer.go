@@ -1,0 +1,177 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// Buffers are reused unless one large batch has grown them beyond maxFreeBufferBytes.
+const (
+	maxFreeBatchCount  = 2
+	maxFreeBufferBytes = 4 << 20
+)
+
+// batch is one write and sync. It belongs to the writing task from submitBatch to finishBatch.
+type batch struct {
+	segment *segment
+	header  batchHeader
+	// buffer is written at offset. At offset zero it starts with the segment header.
+	offset int64
+	buffer []byte
+	// spare is the file that a new segment overwrites, or nil.
+	spare *segment
+	err   error
+	// writeTask and finishCallback are bound once, so that a reused batch allocates nothing.
+	writeTask, finishCallback func()
+}
+
+func (batch *batch) getEnd() int64 { return batch.offset + int64(len(batch.buffer)) }
+
+type syncWaiter struct {
+	sequence uint64
+	done     func()
+}
+
+// Sync runs done on the loop once everything appended so far is durable. Callbacks run in call
+// order, never within Sync. The write starts at the end of the cycle, or after the one in progress.
+func (log *Log) Sync(done func()) {
+	log.waiters = append(log.waiters, syncWaiter{log.lastSequence, done})
+	log.requestWrite()
+}
+
+func (log *Log) requestWrite() {
+	log.requestedSequence = log.lastSequence
+	if !log.isSubmitScheduled && !log.isWriting {
+		log.isSubmitScheduled = true
+		log.options.Loop.Defer(env.PhaseSubmit, log.submitCallback)
+	}
+}
+
+// getOpenBatch returns the batch that receives the next record.
+func (log *Log) getOpenBatch() *batch {
+	active := log.getActiveSegment()
+	if active.length >= log.options.SegmentBytes {
+		return log.startSegment(active.header.Number+1, log.takeSpare())
+	}
+	if count := len(log.batches); count > 1 || count == 1 && !log.isWriting {
+		return log.batches[count-1]
+	}
+	return log.startBatch(active)
+}
+
+func (log *Log) startBatch(segment *segment) *batch {
+	var next *batch
+	if count := len(log.freeBatches); count > 0 {
+		next, log.freeBatches = log.freeBatches[count-1], log.freeBatches[:count-1]
+	} else {
+		next = log.newBatch()
+	}
+	log.lastSequence++
+	next.segment, next.offset, next.spare = segment, segment.length, nil
+	next.header = batchHeader{salt: segment.header.Salt, sequence: log.lastSequence, lowestTimestamp: hlc.MaxTimestamp}
+	next.buffer = next.buffer[:0]
+	if next.offset == 0 {
+		next.buffer = segment.header.appendEncoded(next.buffer)
+	}
+	next.buffer = append(next.buffer, make([]byte, batchHeaderBytes)...)
+	segment.length = next.getEnd()
+	log.batches = append(log.batches, next)
+	return next
+}
+
+func (log *Log) newBatch() *batch {
+	created := &batch{}
+	created.finishCallback = func() { log.finishBatch(created) }
+	created.writeTask = func() {
+		created.err = log.runUnlessClosed(func() error { return log.writeBatch(created) })
+		log.options.Loop.Post(created.finishCallback)
+	}
+	return created
+}
+
+// submitBatch starts the next requested write. Only one is in progress, so a batch on disk proves
+// that its predecessors were synced.
+func (log *Log) submitBatch() {
+	log.notifyWaiters()
+	log.isSubmitScheduled = false
+	if log.isWriting || log.hasFailed || log.isClosed || log.requestedSequence <= log.syncedSequence {
+		return
+	}
+	log.isWriting, log.writeStartTime = true, log.options.Loop.GetMonotonicTime()
+	log.options.Executor.Submit(env.TaskLog, log.batches[0].writeTask)
+}
+
+// writeBatch makes batch durable and advances the witness. It runs off the loop.
+func (log *Log) writeBatch(batch *batch) error {
+	encoded := batch.buffer
+	if batch.offset == 0 {
+		encoded = encoded[segmentHeaderBytes:]
+	}
+	batch.header.length = uint32(len(encoded) - batchHeaderBytes)
+	batch.header.payloadChecksum = computeChecksum(encoded[batchHeaderBytes:])
+	batch.header.encodeTo(encoded)
+	var err error
+	if batch.offset == 0 {
+		err = log.createSegmentFile(batch)
+	} else {
+		err = writeDurably(batch.segment.file, batch.buffer, batch.offset)
+	}
+	if err != nil {
+		return fmt.Errorf("write log segment %d at offset %d: %w", batch.segment.header.Number, batch.offset, err)
+	}
+	if log.options.Witness != nil {
+		log.options.Witness.Store(log.lineage, batch.header.sequence)
+	}
+	return nil
+}
+
+func writeDurably(file env.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func (log *Log) finishBatch(batch *batch) {
+	if batch.err != nil || log.isClosed {
+		// isWriting stays set: nothing is written after a failure, and GetSyncDelay keeps growing.
+		log.reportFailure(batch.err)
+		return
+	}
+	log.stats.SyncTime += log.GetSyncDelay()
+	log.markDurable(batch)
+	log.isWriting = false
+	log.notifyWaiters()
+	if log.requestedSequence > log.syncedSequence {
+		log.requestWrite()
+	}
+	log.evictEntries()
+	log.retireSegments()
+}
+
+// markDurable removes the first batch from the queue.
+func (log *Log) markDurable(batch *batch) {
+	log.stats.SyncCount++
+	log.stats.WrittenBytes += uint64(len(batch.buffer))
+	log.syncedSequence = batch.header.sequence
+	log.syncedEnd = position{batch.segment.header.Number, batch.getEnd()}
+	if batch.getEnd() >= batch.segment.staleBytes {
+		batch.segment.stale = noContents
+	}
+	log.batches = slices.Delete(log.batches, 0, 1)
+	if len(log.freeBatches) < maxFreeBatchCount && cap(batch.buffer) <= maxFreeBufferBytes {
+		log.freeBatches = append(log.freeBatches, batch)
+	}
+}
+
+// notifyWaiters runs the callbacks that are due, including those that they add.
+func (log *Log) notifyWaiters() {
+	count := 0
+	for ; count < len(log.waiters) && log.waiters[count].sequence <= log.syncedSequence && !log.hasFailed && !log.isClosed; count++ {
+		log.waiters[count].done()
+	}
+	log.waiters = slices.Delete(log.waiters, 0, count)
+}
