@@ -147,6 +147,8 @@ func (checker *Checker) compareRow(read *Read, key string, history *keyHistory, 
 			return KindPartialWrite
 		}
 		return ""
+	case read.isPrecondition && len(history.uncertain) > 0:
+		return "" // Without a value, the timestamp may belong to any write of unknown outcome.
 	}
 	for index := range history.versions {
 		entry := &history.versions[index]

@@ -1,0 +1,184 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wilvane/tidemark/internal/workload"
+)
+
+func init() {
+	registerCommand(groupRun, func(app *app) *cobra.Command {
+		command := &cobra.Command{Use: "workload", Short: "Generate, measure and check the load of a messaging platform"}
+		command.AddCommand(newWorkloadRunCommand(app), newWorkloadSplitKeysCommand(app))
+		return command
+	})
+}
+
+// addPopulationFlags adds the flags that determine how traffic is spread over the keys.
+func addPopulationFlags(flags *pflag.FlagSet, config *workload.Config) {
+	flags.IntVar(&config.TenantCount, "tenants", config.TenantCount, "the number of tenants, with about 8 channels each")
+	flags.Float64Var(&config.HotChannelShare, "hot-channel-share", 0, "give one channel this share of the traffic, such as 0.15 (default: at most 0.005)")
+}
+
+func newWorkloadRunCommand(app *app) *cobra.Command {
+	config := workload.NewConfig()
+	schedule := workload.Schedule{Duration: time.Minute, OnProgress: app.printWorkloadProgress}
+	valueBytes := sizeFlag(config.ValueBytes)
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Write messages, read history and purge, then report speed and correctness",
+		Long: `Write messages, read history and purge, then report speed and correctness.
+
+Every answer for a sample of the tenants, the hottest included, is compared with a model. The exit
+code is 7 if one differs. The run touches only tuple keys whose first element begins with "load-",
+and leaves its rows in place. Concurrent runs need different values of --generator-index.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config.ValueBytes = int(valueBytes)
+			if err := config.Validate(); err != nil {
+				return newInputError("%w", err)
+			}
+			if schedule.Duration <= 0 {
+				return newInputError("--duration is 0, expected a positive duration")
+			}
+			database, err := app.openWorkloadDatabase(command.Context())
+			if err != nil {
+				return err
+			}
+			report, err := workload.Run(command.Context(), database, config, schedule)
+			if report == nil {
+				return err
+			}
+			printError := app.printResult(report, func(writer io.Writer) { printWorkloadReport(writer, report) })
+			return errors.Join(getViolationError(report.Check), err, printError)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Profile, "profile", config.Profile, "messaging, or ingest for the same without reads")
+	flags.Float64Var(&config.Rate, "rate", 0, "the offered load in rows per second (default: as fast as the cluster answers)")
+	flags.Var((*durationFlag)(&schedule.Duration), "duration", "the measured time")
+	flags.Var((*durationFlag)(&schedule.WarmUp), "warm-up", "the time under load before the measurement")
+	flags.Uint64Var(&config.Seed, "seed", config.Seed, "selects the sequence of calls")
+	addPopulationFlags(flags, &config)
+	flags.Var((*durationFlag)(&config.Retention), "retention", "expiry removes the rows older than this")
+	flags.IntVar(&config.Concurrency, "concurrency", 0, "the most calls in flight (default: 2048, or 131072 with --rate)")
+	flags.Var(&valueBytes, "value-size", "the mean size of a message")
+	flags.Float64Var(&config.ReadsPerWrite, "reads-per-write", config.ReadsPerWrite, "the 50-row reads per message")
+	flags.Float64Var(&config.CrossShardShare, "cross-shard-share", config.CrossShardShare, "the share of messages that also put a row on another shard")
+	flags.IntVar(&config.RowsPerRangeDelete, "rows-per-range-delete", config.RowsPerRangeDelete, "the rows between range deletes; 0 sends none")
+	flags.BoolVar(&config.HasConditionalEdits, "conditional-edits", false, "give each edit a precondition")
+	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "the number of concurrent runs that divide the tenants")
+	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "this run's index among them, from 0")
+	flags.Float64Var(&config.MaxCheckedRate, "max-checked-rate", config.MaxCheckedRate, "check fewer tenants above this many rows per second")
+	flags.IntVar(&config.MaxCheckedRowCount, "max-checked-rows", config.MaxCheckedRowCount, "check fewer tenants above this many rows in the model")
+	return command
+}
+
+func (app *app) openWorkloadDatabase(ctx context.Context) (*workload.ClusterDatabase, error) {
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := app.connect()
+	if err != nil {
+		return nil, err
+	}
+	return workload.NewClusterDatabase(cluster, connection), nil
+}
+
+func getViolationError(check workload.Check) error {
+	if check.ViolationCount == 0 {
+		return nil
+	}
+	return newExitError(exitCheckFailed, "the checker found %s; the first is %v", formatCount(check.ViolationCount, "violation"), check.Violations[0])
+}
+
+func formatRate(rate float64) string { return humanize.Comma(int64(rate + 0.5)) }
+
+func (app *app) printWorkloadProgress(progress workload.Progress) {
+	phase := "run"
+	if progress.IsWarmUp {
+		phase = "warm-up"
+	}
+	app.printProgress("%s %4.0fs: %9s rows/s, write p99 %6.1f ms, read p99 %6.1f ms, %4.1f rows/read, %d errors, %d violations",
+		phase, progress.Elapsed.Seconds(), formatRate(progress.RowsPerSecond), progress.WriteP99Ms, progress.ReadP99Ms,
+		progress.RowsPerRead, progress.ErrorCount, progress.ViolationCount)
+}
+
+func printWorkloadReport(writer io.Writer, report *workload.Report) {
+	printRow(writer, "OPERATION", "CALLS", "ERRORS", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS")
+	for _, latency := range report.Operations {
+		fmt.Fprintf(writer, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", latency.Operation, humanize.Comma(latency.Count),
+			latency.ErrorCount, latency.P50Ms, latency.P99Ms, latency.P999Ms, latency.MaxMs)
+	}
+	fmt.Fprintf(writer, "\nThroughput:\t%s rows/s for %.1f s\n", formatRate(report.RowsPerSecond), report.Seconds)
+	fmt.Fprintf(writer, "Server CPU:\t%.2f cores, %.1f µs per row, %s rows/s per core\n",
+		report.ServerCores, report.CPUMicrosecondsPerRow, formatRate(report.RowsPerCoreSecond))
+	fmt.Fprintf(writer, "Longest write:\t%.1f ms\n", report.LongestWriteMs)
+	if report.GetLatency("read").Count > 0 {
+		note := ""
+		if report.RowsPerRead < workload.MinWarmRowsPerRead {
+			note = fmt.Sprintf(" (a benchmark needs %d: raise --warm-up, or lower --tenants)", workload.MinWarmRowsPerRead)
+		}
+		fmt.Fprintf(writer, "Rows per read:\t%.1f%s\n", report.RowsPerRead, note)
+	}
+	if report.ErrorCount > 0 {
+		fmt.Fprintf(writer, "Errors:\t%d, of which %d have an unknown outcome; last: %s\n", report.ErrorCount, report.UnknownOutcomeCount, report.LastError)
+	}
+	printWorkloadCheck(writer, report.Check)
+}
+
+func printWorkloadCheck(writer io.Writer, check workload.Check) {
+	fmt.Fprintf(writer, "Checked:\t%s, %s and %s, in %s of %s\n", formatCount(check.WriteCount, "write"),
+		formatCount(check.RangeDeleteCount, "range delete"), formatCount(check.ReadCount, "read"),
+		humanize.Comma(int64(check.CheckedTenantCount)), formatCount(check.TenantCount, "tenant"))
+	fmt.Fprintf(writer, "Violations:\t%d\n", check.ViolationCount)
+	for _, violation := range check.Violations {
+		fmt.Fprintf(writer, "\t%v\n", violation)
+	}
+}
+
+func newWorkloadSplitKeysCommand(app *app) *cobra.Command {
+	config := workload.NewConfig()
+	var shardCount int
+	command := &cobra.Command{
+		Use:   "split-keys",
+		Short: "Print shard boundaries that divide the workload's traffic evenly, for --split-keys-file",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			if err := errors.Join(config.Validate(), validateShardCount(shardCount)); err != nil {
+				return newInputError("%w", err)
+			}
+			lines := []string{}
+			for _, key := range workload.GetSplitKeys(config, shardCount) {
+				lines = append(lines, hex.EncodeToString(key))
+			}
+			return app.printResult(map[string]any{"keys": lines}, func(writer io.Writer) {
+				for _, line := range lines {
+					printRow(writer, line)
+				}
+			})
+		},
+	}
+	addPopulationFlags(command.Flags(), &config)
+	command.Flags().IntVar(&shardCount, "shards", defaultWorkloadShardCount, "the number of shards")
+	return command
+}
+
+const defaultWorkloadShardCount, maxWorkloadShardCount = 10, 100_000
+
+func validateShardCount(shardCount int) error {
+	if shardCount < 1 || shardCount > maxWorkloadShardCount {
+		return fmt.Errorf("--shards is %d, expected 1 to %d", shardCount, maxWorkloadShardCount)
+	}
+	return nil
+}
