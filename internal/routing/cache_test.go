@@ -1,0 +1,90 @@
+package routing
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+func newRoute(id, generation uint64, start, end string, leader uint32, term uint64) *pb.Route {
+	descriptor := &pb.ShardDescriptor{Id: id, Generation: generation, Start: []byte(start), End: []byte(end)}
+	for node := range uint64(5) {
+		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{Id: node + 1})
+	}
+	return &pb.Route{Shard: descriptor, LeaderNodeId: leader, Term: term}
+}
+
+// TestCacheKeepsTheNewestDescriptorOfEachKey delivers any subset of a history of splits in any order.
+func TestCacheKeepsTheNewestDescriptorOfEachKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		current := []*pb.Route{newRoute(2, 1, "", "", 0, 0)}
+		history := slices.Clone(current)
+		for _, key := range rapid.SliceOfDistinct(rapid.ByteRange(1, 20), rapid.ID).Draw(t, "splitKeys") {
+			index := slices.IndexFunc(current, func(route *pb.Route) bool { return route.Shard.GetKeySpan().ContainsKey([]byte{key}) })
+			parent, separator := current[index].Shard, string([]byte{key})
+			left := newRoute(parent.Id, parent.Generation+1, string(parent.Start), separator, 0, 0)
+			right := newRoute(uint64(len(history)+2), parent.Generation+1, separator, string(parent.End), 0, 0)
+			current = slices.Replace(current, index, index+1, left, right)
+			history = append(history, left, right)
+		}
+		delivered := rapid.SliceOf(rapid.SampledFrom(history)).Draw(t, "delivered")
+		cache := NewCache()
+		cache.UpdateAll(delivered)
+		require.False(t, cache.UpdateAll(delivered))
+		for key := range byte(22) {
+			var expected *pb.Route
+			for _, route := range delivered {
+				if route.Shard.GetKeySpan().ContainsKey([]byte{key}) && route.Shard.Generation > expected.GetShard().GetGeneration() {
+					expected = route
+				}
+			}
+			segment := cache.FindSegment([]byte{key})
+			require.Same(t, expected.GetShard(), segment.Route.GetShard())
+			require.True(t, segment.Span.ContainsKey([]byte{key}))
+			for _, route := range current {
+				if span := route.Shard.GetKeySpan(); span.Overlaps(segment.Span) {
+					require.True(t, segment.Span.ContainsSpan(span), "segment %s cuts the shard %s", segment.Span, span)
+				}
+			}
+		}
+	})
+}
+
+func TestCacheOrdersLeaderHintsByTerm(t *testing.T) {
+	cache := NewCache()
+	for _, step := range []struct {
+		route              *pb.Route
+		hasChanged         bool
+		expectedLeader     uint32
+		expectedGeneration uint64
+	}{
+		{newRoute(2, 2, "", "", 0, 6), true, 0, 2},
+		{newRoute(2, 2, "", "", 3, 6), true, 3, 2},
+		{newRoute(2, 2, "", "", 0, 6), false, 3, 2},
+		{newRoute(2, 2, "", "", 4, 5), false, 3, 2},
+		{newRoute(2, 3, "", "", 4, 5), true, 3, 3},
+		{newRoute(2, 1, "", "", 5, 7), true, 5, 3},
+		{newRoute(2, 3, "", "", 0, 8), true, 0, 3},
+	} {
+		require.Equal(t, step.hasChanged, cache.Update(step.route))
+		require.Equal(t, step.expectedLeader, cache.Find([]byte("k")).LeaderNodeId)
+		require.Equal(t, step.expectedGeneration, cache.Find([]byte("k")).Shard.Generation)
+	}
+}
+
+func TestCacheFindsTheEdgesOfASpan(t *testing.T) {
+	cache := NewCache()
+	routes := []*pb.Route{newRoute(2, 1, "", "g", 0, 0), newRoute(3, 1, "g", "p", 0, 0), newRoute(4, 1, "p", "", 0, 0)}
+	cache.UpdateAll(routes)
+	span := keyspan.Span{Start: []byte("c"), End: []byte("p")}
+	require.Equal(t, routes[:2], cache.List(span))
+	require.Equal(t, routes, cache.List(keyspan.Span{}))
+	require.Equal(t, `["c", "g")`, cache.FindEdge(span, false).Span.String())
+	require.Equal(t, `["g", "p")`, cache.FindEdge(span, true).Span.String())
+	require.Equal(t, `["p", unbounded)`, cache.FindEdge(keyspan.Span{}, true).Span.String())
+}
