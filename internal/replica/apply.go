@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+const (
+	// maxInlineApplyBytes is how much the loop applies itself in one pass. Below it, handing the
+	// work to another thread would cost more than the work.
+	maxInlineApplyBytes = 64 << 10
+	// applyTaskBytes is the size at which a task takes no further replica.
+	applyTaskBytes = 256 << 10
+)
+
+// applyState orders a replica's applies.
+type applyState struct {
+	// queue holds committed entries that no job has taken.
+	queue     []*raftpb.Entry
+	isRunning bool
+}
+
+// applyJob is one call of Machine.Apply.
+type applyJob struct {
+	replica      *Replica
+	entries      []*raftpb.Entry
+	byteCount    int
+	needsResults bool
+	mayBlock     bool
+	outcome      shard.Outcome
+	err          error
+}
+
+func (job *applyJob) run() {
+	job.outcome, job.err = job.replica.machine.Apply(job.entries, job.needsResults)
+}
+
+func (replica *Replica) queueEntries(entries []*raftpb.Entry) {
+	if len(replica.apply.queue) == 0 {
+		replica.apply.queue = entries[:len(entries):len(entries)]
+	} else {
+		replica.apply.queue = append(replica.apply.queue, entries...)
+	}
+	replica.requestApply()
+}
+
+func (replica *Replica) requestApply() {
+	host := replica.host
+	if len(replica.apply.queue) > 0 && !replica.apply.isRunning && host.applyingReplicas.addReplica(replica) {
+		host.Loop.Defer(env.PhaseSubmit, host.submitAppliesFunc)
+	}
+}
+
+// submitApplies starts a job for each replica that has committed entries.
+func (host *Host) submitApplies() {
+	if host.isApplyPaused {
+		return
+	}
+	var jobs []applyJob
+	inlineBytes, taskBytes := 0, 0
+	host.applyingReplicas.drainReplicas(func(replica *Replica) {
+		job := replica.takeApplyJob()
+		switch {
+		case len(job.entries) == 0:
+		case job.mayBlock:
+			host.submitApplyTask([]applyJob{job})
+		case inlineBytes+job.byteCount <= maxInlineApplyBytes:
+			inlineBytes += job.byteCount
+			job.run()
+			replica.finishApply(&job)
+		default:
+			jobs, taskBytes = append(jobs, job), taskBytes+job.byteCount
+			if taskBytes >= applyTaskBytes {
+				host.submitApplyTask(jobs)
+				jobs, taskBytes = nil, 0
+			}
+		}
+	})
+	if len(jobs) > 0 {
+		host.submitApplyTask(jobs)
+	}
+}
+
+func (host *Host) submitApplyTask(jobs []applyJob) {
+	host.Executor.Submit(env.TaskApply, func() {
+		for index := range jobs {
+			jobs[index].run()
+		}
+		host.Loop.Post(func() {
+			for index := range jobs {
+				jobs[index].replica.finishApply(&jobs[index])
+			}
+		})
+	})
+}
+
+// takeApplyJob takes the next entries from the queue. A descriptor change is a job of its own,
+// and waits for a checkpoint in flight.
+func (replica *Replica) takeApplyJob() applyJob {
+	queue := replica.apply.queue
+	count := len(queue)
+	if count == 0 || replica.apply.isRunning {
+		return applyJob{}
+	}
+	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 {
+		if indexes[0] > queue[0].GetIndex() {
+			count = min(count, int(indexes[0]-queue[0].GetIndex()))
+		} else if count = 1; replica.checkpoint.isRunning {
+			return applyJob{}
+		}
+	}
+	job := applyJob{replica: replica, entries: queue[:count:count], needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
+	for _, entry := range job.entries {
+		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
+		job.byteCount += len(entry.Data)
+		job.mayBlock = job.mayBlock || header.MayBlock
+	}
+	if replica.apply.queue = queue[count:]; count == len(queue) {
+		replica.apply.queue = nil
+	}
+	replica.apply.isRunning = true
+	replica.taskCount++
+	return job
+}
+
+// finishApply makes the loop see the result of job.
+func (replica *Replica) finishApply(job *applyJob) {
+	defer replica.finishTask()
+	replica.apply.isRunning = false
+	host := replica.host
+	if replica.isClosed {
+		if len(job.outcome.Children) > 0 {
+			host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
+		}
+		return
+	}
+	if job.err != nil {
+		host.Listener.OnStorageError(replica, job.err)
+		return
+	}
+	previous := replica.state.Descriptor
+	replica.state = replica.machine.GetState()
+	host.stats.AppliedEntries += uint64(len(job.entries))
+	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.state.AppliedIndex {
+		replica.descriptorChangeIndexes = indexes[1:]
+	}
+	hasNewDescriptor := replica.state.Descriptor.Generation != previous.Generation
+	if hasNewDescriptor {
+		replica.adoptDescriptor(previous, job)
+	}
+	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: job.entries})
+	replica.group.ReleaseCache(replica.GetReplicatedIndex())
+	if hasNewDescriptor {
+		host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
+	}
+	replica.checkVerification()
+	replica.reportLeaderState()
+	for index, results := range job.outcome.Results {
+		replica.deliverResults(job.entries[index], results)
+	}
+	replica.releaseReads()
+	if replica.isClosed {
+		return
+	}
+	if replica.state.Descriptor.FindReplica(host.Node).GetReplicaID() != replica.id {
+		host.Listener.OnRemoved(replica)
+		return
+	}
+	replica.startCheckpoint()
+	replica.requestApply()
+}
+
+// reportLeaderState tells the listener about a new leadership and about unfinished work.
+func (replica *Replica) reportLeaderState() {
+	leadership, state := replica.leadership, replica.state
+	if leadership == nil || state.AppliedTerm != leadership.term {
+		return
+	}
+	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0
+	isReportable := !leadership.isReady || hasUnfinishedWork || leadership.hadUnfinishedWork
+	leadership.isReady, leadership.hadUnfinishedWork = true, hasUnfinishedWork
+	if isReportable {
+		replica.host.Listener.OnLeaderState(replica)
+	}
+}

@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	// broadcastInterval is how many rounds pass between rounds that go to every follower. The
+	// others go only to the followers that answered first then.
+	broadcastInterval = 32
+	// confirmationRetryDelay is how long a round waits before it is sent to every follower again.
+	confirmationRetryDelay = 20 * time.Millisecond
+)
+
+// confirmationState proves, for latest reads, that no later term had begun when they arrived.
+// It relies on no clock: a majority answers a message that was sent after the reads arrived.
+type confirmationState struct {
+	arrived []*read
+	rounds  []confirmationRound
+	// lastRound numbers the rounds of this term.
+	lastRound uint64
+	// broadcastRound is the last round sent to every follower.
+	broadcastRound uint64
+}
+
+type confirmationRound struct {
+	number    uint64
+	startTime time.Duration
+	reads     []*read
+}
+
+func (confirmation *confirmationState) isOverdue(now, delay time.Duration) bool {
+	return len(confirmation.rounds) > 0 && now-confirmation.rounds[0].startTime >= delay
+}
+
+func (replica *Replica) requestConfirmation(read *read) {
+	confirmation := &replica.leadership.confirmation
+	confirmation.arrived = append(confirmation.arrived, read)
+	replica.markChanged()
+}
+
+// startConfirmation starts a round for the reads that have arrived. Before the leader is ready,
+// its commit index may miss entries of earlier terms.
+func (replica *Replica) startConfirmation() {
+	leadership := replica.leadership
+	confirmation := &leadership.confirmation
+	if len(confirmation.arrived) == 0 || !leadership.isReady {
+		return
+	}
+	// A shard that has never applied a timestamp has none to read at.
+	if replica.state.HighestTimestamp == 0 {
+		if leadership.requestedTimestamp == 0 {
+			replica.requestTimestamp(replica.highestLogTimestamp + 1)
+		}
+		return
+	}
+	for _, read := range confirmation.arrived {
+		read.index = replica.hardState.Commit
+	}
+	confirmation.lastRound++
+	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
+	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
+	hasFastQuorum := replica.hasQuorumOf(func(follower *follower) bool { return follower.isFastest })
+	replica.sendConfirmation(!hasFastQuorum || confirmation.lastRound%broadcastInterval == 0)
+	replica.completeRounds()
+}
+
+// repeatConfirmation sends the unanswered round to every follower.
+func (replica *Replica) repeatConfirmation() {
+	for _, follower := range replica.leadership.followers {
+		follower.isFastest = false
+	}
+	if len(replica.leadership.confirmation.rounds) > 0 {
+		replica.sendConfirmation(true)
+	}
+}
+
+func (replica *Replica) sendConfirmation(isBroadcast bool) {
+	leadership := replica.leadership
+	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
+	if isBroadcast {
+		leadership.confirmation.broadcastRound = message.Nonce
+	}
+	for _, follower := range leadership.followers {
+		if isBroadcast || follower.isFastest {
+			replica.sendMessage(follower.id, &message)
+		}
+	}
+}
+
+// hasQuorumOf reports whether the leader and the followers that satisfy isMember are a majority.
+func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
+	return replica.state.Descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+		return id == replica.id || isMember(replica.leadership.findFollower(id))
+	})
+}
+
+// handleConfirm answers only if this replica has voted in no later term, and cannot have forgotten
+// such a vote.
+func (replica *Replica) handleConfirm(message *Message) {
+	if replica.verification.isVerified && replica.hardState.Term <= message.Term {
+		replica.sendMessage(message.From, &Message{Kind: KindConfirmReply, Term: message.Term, Nonce: message.Nonce})
+	}
+}
+
+func (replica *Replica) handleConfirmReply(message *Message) {
+	if follower := replica.leadership.findFollower(message.From); follower != nil && message.Term == replica.leadership.term {
+		follower.confirmedRound = max(follower.confirmedRound, message.Nonce)
+		replica.completeRounds()
+	}
+}
+
+// completeRounds passes on the reads of the rounds that a majority has confirmed.
+func (replica *Replica) completeRounds() {
+	leadership := replica.leadership
+	confirmation := &leadership.confirmation
+	for replica.leadership == leadership && len(confirmation.rounds) > 0 {
+		round := confirmation.rounds[0]
+		if !replica.hasQuorumOf(func(follower *follower) bool { return follower.confirmedRound >= round.number }) {
+			return
+		}
+		if round.number == confirmation.broadcastRound {
+			for _, follower := range leadership.followers {
+				follower.isFastest = follower.confirmedRound >= round.number
+			}
+		}
+		confirmation.rounds[0] = confirmationRound{}
+		confirmation.rounds = confirmation.rounds[1:]
+		for _, read := range round.reads {
+			replica.advanceRead(read)
+		}
+	}
+}
+
+func (replica *Replica) tickConfirmation(now time.Duration) {
+	confirmation := &replica.leadership.confirmation
+	if len(confirmation.rounds) > 0 {
+		replica.requestTick()
+	}
+	if confirmation.isOverdue(now, confirmationRetryDelay) {
+		replica.repeatConfirmation()
+	}
+}
+
+func (replica *Replica) failUnconfirmedReads(leadership *leadership) {
+	reads := leadership.confirmation.arrived
+	for _, round := range leadership.confirmation.rounds {
+		reads = append(reads, round.reads...)
+	}
+	for _, read := range reads {
+		replica.failRead(read, replica.newNotLeaderError())
+	}
+}

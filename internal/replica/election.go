@@ -1,0 +1,212 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+)
+
+const (
+	// campaignStagger separates the first campaigns of a shard's voters after its leader fails.
+	campaignStagger = 25 * time.Millisecond
+	// campaignBackoff is the least time that a campaign gets to finish. It doubles with each attempt.
+	campaignBackoff     = 80 * time.Millisecond
+	maxBackoffDoublings = 4
+	// ineligibleAttemptCount is how many attempts a node that should not lead leaves to the others.
+	ineligibleAttemptCount = 4
+	// leaderQueryInterval bounds how often a follower asks whether its leader still leads.
+	leaderQueryInterval = 200 * time.Millisecond
+)
+
+// electionState is a replica's state while it looks for a leader.
+type electionState struct {
+	timer        env.Timer
+	attemptCount int
+	// successor is the target of this replica's last leadership transfer, for successorTerm.
+	successor     identity.ReplicaID
+	successorTerm uint64
+	nextQueryTime time.Duration
+}
+
+// handleLeaderChange brings the replica's role in line with Raft's.
+func (replica *Replica) handleLeaderChange() {
+	status := replica.raft.BasicStatus()
+	replica.leaderID = identity.ReplicaID(status.Lead)
+	isLeader := status.RaftState == raft.StateLeader
+	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.hardState.Term) {
+		replica.stopLeading()
+	}
+	if isLeader && replica.leadership == nil {
+		replica.startLeading()
+	}
+	if replica.leaderID != 0 {
+		replica.cancelCampaign()
+		replica.election.attemptCount = 0
+		replica.repeatTimestampRequest()
+		// A delayed message from a failed leader must not suppress the election.
+		if !isLeader && !replica.host.Liveness.IsLive(replica.leaderID.GetNode()) {
+			replica.scheduleCampaign(replica.getCampaignBackoff())
+		}
+	} else if replica.election.timer == nil {
+		replica.scheduleCampaign(replica.getCampaignBackoff())
+	}
+	replica.host.Listener.OnRouteChanged(replica)
+}
+
+func (replica *Replica) getCampaignBackoff() time.Duration {
+	backoff := campaignBackoff << min(replica.election.attemptCount, maxBackoffDoublings)
+	return backoff + time.Duration(replica.host.Random.Int64N(int64(backoff)))
+}
+
+// getCampaignStagger orders the voters that may lead, differently for each shard, so that they do
+// not split the vote and a failed node's leaderships spread over its peers.
+func (replica *Replica) getCampaignStagger() (delay time.Duration) {
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if peer.IsVoter() && replica.isPreferred(peer.GetReplicaID(), replica.id) && replica.host.Liveness.CanLead(peer.GetNode()) {
+			delay += campaignStagger
+		}
+	}
+	return delay
+}
+
+// isPreferred is a pseudo-random order of the shard's replicas that all of them agree on.
+func (replica *Replica) isPreferred(left, right identity.ReplicaID) bool {
+	computeRank := func(id identity.ReplicaID) uint64 {
+		hash := (uint64(id) ^ uint64(replica.shardID)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+		return (hash ^ hash>>31) * 0x94d049bb133111eb
+	}
+	return computeRank(left) < computeRank(right)
+}
+
+func (replica *Replica) cancelCampaign() {
+	if replica.election.timer != nil {
+		replica.election.timer.Cancel()
+		replica.election.timer = nil
+	}
+}
+
+func (replica *Replica) scheduleCampaign(delay time.Duration) {
+	replica.cancelCampaign()
+	if replica.verification.isVerified {
+		replica.election.timer = replica.host.Loop.Schedule(delay, replica.startCampaign)
+	}
+}
+
+func (replica *Replica) startCampaign() {
+	replica.election.timer = nil
+	replica.processReady()
+	hasLiveLeader := replica.leadership != nil || (replica.leaderID != 0 && replica.host.Liveness.IsLive(replica.leaderID.GetNode()))
+	if replica.isClosed || hasLiveLeader || !replica.verification.isVerified {
+		return
+	}
+	isEligible := replica.host.Liveness.CanLead(replica.host.Node) || replica.election.attemptCount >= ineligibleAttemptCount
+	// Neither call can fail: they step local messages.
+	if isEligible && replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter() {
+		replica.host.stats.Campaigns++
+		_ = replica.raft.Campaign()
+	} else {
+		_ = replica.raft.ForgetLeader()
+	}
+	replica.markChanged()
+	replica.scheduleCampaign(replica.getCampaignBackoff())
+	replica.election.attemptCount++
+}
+
+// forgetLeader lets the replica vote, and schedules its own campaign.
+func (replica *Replica) forgetLeader() {
+	_ = replica.raft.ForgetLeader()
+	replica.processReady()
+	replica.scheduleCampaign(replica.getCampaignStagger())
+}
+
+// HandlePeerEvent reacts to the failure detector's event about node, which may be this node.
+func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Event) {
+	peer := replica.state.Descriptor.FindReplica(node)
+	if peer == nil && node != replica.leaderID.GetNode() {
+		return
+	}
+	replica.processReady()
+	hasFailed := event == liveness.EventDown || event == liveness.EventRestarted
+	switch {
+	case replica.isClosed:
+	case replica.leadership != nil:
+		replica.handleFollowerEvent(peer.GetReplicaID(), event)
+	case hasFailed && node == replica.leaderID.GetNode():
+		replica.forgetLeader()
+	case event == liveness.EventUp && replica.leaderID == 0 && replica.election.attemptCount > 1:
+		replica.election.attemptCount = 0
+		replica.scheduleCampaign(replica.getCampaignStagger())
+	}
+}
+
+// observeCandidate runs before Raft steps a vote request.
+func (replica *Replica) observeCandidate(message *Message) {
+	replica.processReady()
+	switch {
+	case replica.isClosed:
+	case replica.leadership != nil:
+		replica.sendHeartbeat(message.From)
+	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
+		_ = replica.raft.ForgetLeader()
+	case replica.leaderID != 0:
+		replica.QueryLeader()
+	case replica.isLogUpToDate(message.Raft) && message.Raft.GetTerm() > replica.hardState.Term:
+		// Leave the candidate time to finish.
+		replica.scheduleCampaign(replica.getCampaignBackoff())
+	}
+}
+
+// isLogUpToDate reports whether the candidate's log is at least as recent as this replica's.
+func (replica *Replica) isLogUpToDate(request *raftpb.Message) bool {
+	index, term := replica.getLastEntry()
+	return request.GetLogTerm() > term || (request.GetLogTerm() == term && request.GetIndex() >= index)
+}
+
+func (replica *Replica) getLastEntry() (index, term uint64) {
+	index = replica.group.LastIndex()
+	term, _ = replica.group.Term(index) // The last index always has a term.
+	return index, term
+}
+
+// QueryLeader checks that the replica's leader still leads, and that the shard still has this
+// replica. An idle follower would notice neither.
+func (replica *Replica) QueryLeader() {
+	now := replica.host.Loop.GetMonotonicTime()
+	if replica.leadership != nil || now < replica.election.nextQueryTime {
+		return
+	}
+	replica.election.nextQueryTime = now + leaderQueryInterval
+	message := Message{Kind: KindLeaderQuery, Term: replica.hardState.Term}
+	if replica.leaderID == 0 {
+		replica.broadcastMessage(message)
+	} else {
+		replica.sendMessage(replica.leaderID, &message)
+	}
+}
+
+func (replica *Replica) handleLeaderQuery(message *Message) {
+	if replica.leadership != nil {
+		replica.sendHeartbeat(message.From)
+	} else {
+		replica.sendMessage(message.From, &Message{Kind: KindNotLeader, Term: message.Term})
+	}
+}
+
+func (replica *Replica) handleNotLeader(message *Message) {
+	if message.From == replica.leaderID && message.Term == replica.hardState.Term {
+		replica.forgetLeader()
+	}
+}
+
+func (replica *Replica) handleMissing(message *Message) {
+	if message.From == replica.leaderID {
+		replica.forgetLeader()
+	} else if replica.leadership != nil {
+		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
+	}
+}

@@ -1,0 +1,169 @@
+// Package replica runs one shard's state machine under Raft: proposals, applies, reads, elections,
+// membership changes and the verification of a restarted replica.
+//
+// Everything here belongs to the node's event loop unless its comment says otherwise. Raft's own
+// timers are not used: elections follow the node's failure detector, and an idle replica does no work.
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// tickInterval is the period of the timer that serves replicas with unfinished work.
+const tickInterval = 50 * time.Millisecond
+
+// Responder receives the one response to a request.
+type Responder = func(*pb.Response)
+
+// Listener receives the events of all replicas on a node.
+type Listener interface {
+	// OnRouteChanged reports a new leader or descriptor.
+	OnRouteChanged(replica *Replica)
+	// OnLeaderState reports that a leader became ready, or applied a change to its unfinished work.
+	OnLeaderState(replica *Replica)
+	// OnLeadershipLost follows OnLeaderState when the replica stops leading.
+	OnLeadershipLost(replica *Replica)
+	// OnPendingWrite hands over the response to a logged write that crosses shards.
+	OnPendingWrite(replica *Replica, request *pb.WriteRequest, respond Responder)
+	// OnDescriptorApplied reports a split or a membership change. The children are durable.
+	OnDescriptorApplied(replica *Replica, children []*shard.Machine)
+	// OnSnapshotNeeded reports that the log cannot bring follower up to date.
+	OnSnapshotNeeded(replica *Replica, follower identity.ReplicaID)
+	// OnCheckpointFinished reports a published checkpoint.
+	OnCheckpointFinished(replica *Replica)
+	// OnRemoved reports that the shard no longer has this replica.
+	OnRemoved(replica *Replica)
+	// OnStorageError reports a failed read or write of the replica's data.
+	OnStorageError(replica *Replica, err error)
+}
+
+// HostOptions are the node's services.
+type HostOptions struct {
+	Node      identity.NodeID
+	Loop      env.Loop
+	Executor  env.Executor
+	Clock     *hlc.Clock
+	Log       *raftlog.Log
+	Transport transport.Transport
+	Liveness  *liveness.Monitor
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	Listener  Listener
+	// MaxProposalBytes bounds the proposals that are not yet applied, over all replicas.
+	MaxProposalBytes int
+	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero means forever.
+	RecoveryTimeout time.Duration
+}
+
+// Stats counts events since the process started.
+type Stats struct {
+	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
+	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
+	Rejoins, WitnessVerifications, TermRequests, Checkpoints                  uint64
+	MembershipChanges, Splits                                  uint64
+}
+
+// Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
+type Host struct {
+	HostOptions
+	stats   Stats
+	encoder encoder
+
+	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
+	readyReads                                         []*read
+
+	proposalBytes    int
+	readCount int // Reads that wait.
+	runningReadCount atomic.Int64
+	isApplyPaused    bool
+	recoveryDeadline time.Duration
+
+	// Method values, bound once to avoid an allocation in each cycle.
+	processChangedFunc, submitAppliesFunc, submitReadsFunc func()
+}
+
+// replicaQueue is an ordered set of replicas.
+type replicaQueue struct {
+	membershipBit   uint8
+	replicas, spare []*Replica
+}
+
+// addReplica reports whether replica is the first in the queue.
+func (queue *replicaQueue) addReplica(replica *Replica) (isFirst bool) {
+	if replica.queueMembership&queue.membershipBit != 0 {
+		return false
+	}
+	replica.queueMembership |= queue.membershipBit
+	queue.replicas = append(queue.replicas, replica)
+	return len(queue.replicas) == 1
+}
+
+// drainReplicas empties the queue and visits the open replicas. visit may add replicas again.
+func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
+	replicas := queue.replicas
+	queue.replicas = queue.spare
+	for _, replica := range replicas {
+		replica.queueMembership &^= queue.membershipBit
+		if !replica.isClosed {
+			visit(replica)
+		}
+	}
+	clear(replicas)
+	queue.spare = replicas[:0]
+}
+
+// NewHost returns a host with no replicas.
+func NewHost(options HostOptions) *Host {
+	host := &Host{HostOptions: options}
+	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
+	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
+	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
+	return host
+}
+
+// GetStats returns the counters of all replicas.
+func (host *Host) GetStats() Stats { return host.stats }
+
+// AllowRecovery lets recovery elections proceed without unreachable voters for the given duration.
+func (host *Host) AllowRecovery(duration time.Duration) {
+	host.recoveryDeadline = host.Loop.GetMonotonicTime() + duration
+}
+
+// SetApplyPaused stops or resumes applying entries, which bounds the write buffers.
+func (host *Host) SetApplyPaused(isPaused bool) {
+	if host.isApplyPaused && !isPaused {
+		host.Loop.Defer(env.PhaseSubmit, host.submitAppliesFunc)
+	}
+	host.isApplyPaused = isPaused
+}
+
+// SendMessage sends message to the node of message.To.
+func (host *Host) SendMessage(message *Message) {
+	host.Transport.Send(message.To.GetNode(), transport.ChannelReplica, host.encoder.encodeMessage(message)...)
+}
+
+// markChanged makes the replica process its proposals, reads and Raft output in this cycle.
+func (replica *Replica) markChanged() {
+	if host := replica.host; host.changedReplicas.addReplica(replica) {
+		host.Loop.Defer(env.PhasePropose, host.processChangedFunc)
+	}
+}
+
+// requestTick makes the replica receive the next tick.
+func (replica *Replica) requestTick() {
+	if host := replica.host; host.tickingReplicas.addReplica(replica) {
+		host.Loop.Schedule(tickInterval, func() { host.tickingReplicas.drainReplicas((*Replica).handleTick) })
+	}
+}

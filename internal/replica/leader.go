@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+const (
+	// heartbeatDelay is how long a follower may lag without progress before it gets a heartbeat,
+	// which carries the commit index and makes Raft resend lost entries.
+	heartbeatDelay = 200 * time.Millisecond
+	// transferRetryInterval separates the leadership transfers that a leader starts by itself.
+	transferRetryInterval = time.Second
+)
+
+// leadership is the state of one term as leader.
+type leadership struct {
+	term      uint64
+	followers []*follower
+	// isReady is true once an entry of this term is applied.
+	isReady bool
+	// hadUnfinishedWork is whether the last state given to OnLeaderState had any.
+	hadUnfinishedWork bool
+
+	batch    shard.EntryBuilder
+	batched  []proposal
+	proposed []proposedEntry
+	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
+	requestedTimestamp hlc.Timestamp
+	// Followers learn at once that the entries up to urgentIndex are committed. For later entries
+	// they learn it from the next append.
+	urgentIndex uint64
+	// isUrgent asks to raise urgentIndex to the end of the log in this cycle.
+	isUrgent bool
+
+	confirmation     confirmationState
+	transferTarget   identity.ReplicaID
+	nextTransferTime time.Duration
+	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
+	tickCommitIndex uint64
+	commitTime      time.Duration
+}
+
+// follower is what a leader knows about another replica, beyond Raft's progress.
+type follower struct {
+	id                                       identity.ReplicaID
+	matchIndex, commitIndex, sentCommitIndex uint64
+	// isReplicating is true if its last response accepted an append.
+	isReplicating bool
+	isVerified    bool
+	// needsHeartbeat is true until it responds after a change of its liveness.
+	needsHeartbeat bool
+	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
+	progressTime time.Duration
+	// liveTime is the last tick at which its node was live.
+	liveTime time.Duration
+	confirmedRound uint64
+	// isFastest is true if it was in the first majority to confirm a round that went to all.
+	isFastest bool
+	marker         marker
+}
+
+func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
+	if leadership != nil {
+		for _, follower := range leadership.followers {
+			if follower.id == id {
+				return follower
+			}
+		}
+	}
+	return nil
+}
+
+func (replica *Replica) startLeading() {
+	replica.host.stats.ElectionsWon++
+	replica.logger.Debug("became leader", "term", replica.hardState.Term)
+	replica.leadership = &leadership{term: replica.hardState.Term, isUrgent: true, commitTime: replica.host.Loop.GetMonotonicTime()}
+	replica.updateFollowers()
+	replica.recordRecoveryWinner(replica.id, replica.hardState.Term)
+	replica.markChanged()
+}
+
+// stopLeading fails the requests that depend on the leadership, if there is one.
+func (replica *Replica) stopLeading() {
+	leadership := replica.leadership
+	if leadership == nil {
+		return
+	}
+	replica.leadership = nil
+	if leadership.transferTarget != 0 {
+		replica.election.successor, replica.election.successorTerm = leadership.transferTarget, leadership.term+1
+	}
+	if leadership.isReady {
+		replica.host.Listener.OnLeadershipLost(replica)
+	}
+	replica.failProposals(leadership)
+	replica.failUnconfirmedReads(leadership)
+}
+
+// updateFollowers makes the leader's followers match the descriptor.
+func (replica *Replica) updateFollowers() {
+	var followers []*follower
+	now := replica.host.Loop.GetMonotonicTime()
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if existing := replica.leadership.findFollower(peer.GetReplicaID()); existing != nil {
+			followers = append(followers, existing)
+		} else if peer.GetReplicaID() != replica.id {
+			followers = append(followers, &follower{id: peer.GetReplicaID(), progressTime: now, liveTime: now})
+		}
+	}
+	replica.leadership.followers = followers
+}
+
+func (replica *Replica) recordFollowerResponse(message *Message) {
+	follower, response := replica.leadership.findFollower(message.From), message.Raft
+	if follower == nil || response.GetTerm() != replica.leadership.term {
+		return
+	}
+	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
+	follower.commitIndex = max(follower.commitIndex, message.Index)
+	follower.isReplicating = response.GetType() == raftpb.MsgAppResp && !response.GetReject()
+	if follower.isReplicating && response.GetIndex() > follower.matchIndex {
+		follower.matchIndex, follower.progressTime = response.GetIndex(), replica.host.Loop.GetMonotonicTime()
+	}
+}
+
+// shouldSendAppend drops the appends that only carry a commit index. They are half of Raft's messages.
+func (replica *Replica) shouldSendAppend(message *raftpb.Message) bool {
+	follower := replica.leadership.findFollower(identity.ReplicaID(message.GetTo()))
+	if follower == nil {
+		return true
+	}
+	if len(message.Entries) == 0 && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
+		return false
+	}
+	follower.sentCommitIndex = min(message.GetCommit(), message.GetIndex()+uint64(len(message.Entries)))
+	return true
+}
+
+// raiseUrgentIndex serves a request for urgency. The cycle's proposals must be in the log.
+func (replica *Replica) raiseUrgentIndex() {
+	if leadership := replica.leadership; leadership.isUrgent {
+		leadership.isUrgent, leadership.urgentIndex = false, replica.group.LastIndex()
+	}
+}
+
+// sendHeartbeat sends one follower the message that a Raft tick would send to all.
+func (replica *Replica) sendHeartbeat(to identity.ReplicaID) {
+	if follower := replica.leadership.findFollower(to); follower != nil {
+		replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)),
+			Term: new(replica.leadership.term), Commit: new(min(follower.matchIndex, replica.hardState.Commit))})
+	}
+}
+
+func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event liveness.Event) {
+	replica.requestTick()
+	follower := replica.leadership.findFollower(id)
+	if follower == nil {
+		replica.transferIfIneligible()
+		return
+	}
+	switch event {
+	case liveness.EventDown:
+		replica.raft.ReportUnreachable(uint64(id))
+		replica.repeatConfirmation()
+	case liveness.EventUp, liveness.EventRestarted:
+		replica.raft.ReportUnreachable(uint64(id))
+		follower.isVerified, follower.needsHeartbeat, follower.commitIndex = false, true, 0
+		replica.sendHeartbeat(id)
+	}
+}
+
+// tickLeader sends heartbeats to followers that lag, and keeps ticking until none does.
+func (replica *Replica) tickLeader(now time.Duration) {
+	replica.processReady()
+	leadership := replica.leadership
+	if leadership == nil {
+		return
+	}
+	lastIndex, commitIndex := replica.group.LastIndex(), replica.hardState.Commit
+	for _, follower := range leadership.followers {
+		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex && follower.isVerified && !follower.needsHeartbeat
+		isLive := replica.isLive(follower.id)
+		if isLive {
+			follower.liveTime = now
+		}
+		if isCurrent || !isLive {
+			follower.progressTime = now
+			continue
+		}
+		replica.requestTick()
+		if now-follower.progressTime >= heartbeatDelay {
+			follower.progressTime = now
+			replica.sendHeartbeat(follower.id)
+		}
+	}
+	if commitIndex == lastIndex || commitIndex > leadership.tickCommitIndex {
+		leadership.commitTime = now
+	}
+	if leadership.transferTarget != 0 && replica.raft.BasicStatus().LeadTransferee == raft.None {
+		leadership.transferTarget = 0
+		replica.markChanged()
+	}
+	hasLiveQuorum := replica.state.Descriptor.HasQuorum(replica.isLive)
+	if !hasLiveQuorum || leadership.transferTarget != 0 || now-leadership.commitTime >= heartbeatDelay || leadership.confirmation.isOverdue(now, heartbeatDelay) {
+		replica.raft.Tick()
+		replica.markChanged()
+	}
+	if commitIndex < lastIndex {
+		replica.requestTick()
+	}
+	replica.tickConfirmation(now)
+	replica.advanceMembership(now)
+	replica.transferIfIneligible()
+	leadership.tickCommitIndex = commitIndex
+}
+
+func (replica *Replica) isLive(id identity.ReplicaID) bool {
+	return id == replica.id || replica.host.Liveness.IsLive(id.GetNode())
+}
+
+// ReportSnapshot tells Raft that the snapshot for follower has ended.
+func (replica *Replica) ReportSnapshot(follower identity.ReplicaID, isInstalled bool) {
+	if replica.isClosed {
+		return
+	}
+	status := raft.SnapshotFailure
+	if isInstalled {
+		status = raft.SnapshotFinish
+	}
+	replica.raft.ReportSnapshot(uint64(follower), status)
+	replica.markChanged()
+}
+
+// IsWaitingForSnapshot reports whether Raft has paused follower until a snapshot is reported.
+func (replica *Replica) IsWaitingForSnapshot(follower identity.ReplicaID) (isWaiting bool) {
+	replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isWaiting = isWaiting || (id == uint64(follower) && progress.State == tracker.StateSnapshot)
+	})
+	return isWaiting
+}
+
+// GetReplicatedIndex returns the highest applied index that no live follower still needs.
+func (replica *Replica) GetReplicatedIndex() uint64 {
+	index := replica.state.AppliedIndex
+	if replica.leadership != nil {
+		for _, follower := range replica.leadership.followers {
+			if follower.matchIndex < index && replica.isLive(follower.id) {
+				index = follower.matchIndex
+			}
+		}
+	}
+	return index
+}

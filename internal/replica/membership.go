@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// learnerTimeout is how long a learner's node may be down before the leader abandons its move.
+const learnerTimeout = 20 * time.Second
+
+const (
+	roleVoter    = pb.ReplicaRole_REPLICA_ROLE_VOTER
+	roleLearner  = pb.ReplicaRole_REPLICA_ROLE_LEARNER
+	roleIncoming = pb.ReplicaRole_REPLICA_ROLE_INCOMING
+	roleOutgoing = pb.ReplicaRole_REPLICA_ROLE_OUTGOING
+)
+
+// A move has three steps, each a committed descriptor, so any leader can continue it:
+//
+//	add a learner -> joint: learner INCOMING, replaced voter OUTGOING -> leave the joint configuration
+
+func findRole(descriptor *pb.ShardDescriptor, role pb.ReplicaRole) *pb.ReplicaDescriptor {
+	for _, replica := range descriptor.Replicas {
+		if replica.Role == role {
+			return replica
+		}
+	}
+	return nil
+}
+
+// makeConfState derives Raft's configuration from a descriptor.
+func makeConfState(descriptor *pb.ShardDescriptor) *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	isJoint := findRole(descriptor, roleIncoming) != nil
+	for _, replica := range descriptor.Replicas {
+		if replica.Role == roleLearner {
+			state.Learners = append(state.Learners, replica.Id)
+		}
+		if replica.Role == roleVoter || replica.Role == roleIncoming {
+			state.Voters = append(state.Voters, replica.Id)
+		}
+		if isJoint && (replica.Role == roleVoter || replica.Role == roleOutgoing) {
+			state.VotersOutgoing = append(state.VotersOutgoing, replica.Id)
+		}
+	}
+	return state
+}
+
+// makeConfChange derives Raft's configuration change from the replicas before and after one step.
+func makeConfChange(previous, next []*pb.ReplicaDescriptor) *raftpb.ConfChangeV2 {
+	change := &raftpb.ConfChangeV2{}
+	addChange := func(changeType raftpb.ConfChangeType, id uint64) {
+		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(id)})
+	}
+	hasReplica := func(replicas []*pb.ReplicaDescriptor, id uint64) bool {
+		return slices.ContainsFunc(replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Id == id })
+	}
+	for _, replica := range previous {
+		if replica.Role == roleLearner && !hasReplica(next, replica.Id) {
+			addChange(raftpb.ConfChangeRemoveNode, replica.Id)
+		}
+	}
+	for _, replica := range next {
+		switch {
+		case replica.Role == roleLearner && !hasReplica(previous, replica.Id):
+			addChange(raftpb.ConfChangeAddLearnerNode, replica.Id)
+		case replica.Role == roleIncoming:
+			addChange(raftpb.ConfChangeAddNode, replica.Id)
+			change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		case replica.Role == roleOutgoing:
+			addChange(raftpb.ConfChangeRemoveNode, replica.Id)
+		}
+	}
+	return change
+}
+
+// adoptDescriptor makes the replica follow the descriptor that job has applied.
+func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *applyJob) {
+	current := replica.state.Descriptor
+	if job.entries[0].GetType() == raftpb.EntryConfChangeV2 {
+		replica.host.stats.MembershipChanges++
+		replica.raft.ApplyConfChange(makeConfChange(previous.Replicas, current.Replicas))
+		replica.watchPeers(previous, current)
+		if replica.leadership != nil {
+			replica.updateFollowers()
+			replica.announceMembership(previous)
+		}
+	} else {
+		replica.host.stats.Splits++
+		replica.checkpoint.published = replica.state
+	}
+}
+
+// announceMembership contacts the replicas that a change has added or removed, which Raft does not.
+func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
+	current := replica.state.Descriptor
+	for _, peer := range previous.Replicas {
+		if peer.GetReplicaID() != replica.id && current.FindReplica(peer.GetNode()).GetId() != peer.Id {
+			replica.sendMessage(peer.GetReplicaID(), &Message{Kind: KindRemoved})
+		}
+	}
+	for _, peer := range current.Replicas {
+		if previous.FindReplica(peer.GetNode()) == nil {
+			replica.sendHeartbeat(peer.GetReplicaID())
+		}
+	}
+}
+
+// checkDescriptorChange reports why the leader cannot start a split or membership change now.
+func (replica *Replica) checkDescriptorChange() *pb.Error {
+	replica.processReady()
+	if failure := replica.checkLeader(); failure != nil {
+		return failure
+	}
+	if !replica.leadership.isReady || replica.leadership.transferTarget != 0 || len(replica.descriptorChangeIndexes) > 0 {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is changing its leader or descriptor")
+	}
+	return nil
+}
+
+// proposeDescriptorChange proposes command as an entry of its own. checkDescriptorChange has passed.
+func (replica *Replica) proposeDescriptorChange(command *shardpb.Command, done func(*pb.Error)) {
+	replica.proposeBatch()
+	replica.leadership.batch.AddCommand(command)
+	replica.leadership.batched = append(replica.leadership.batched, proposal{done: func(result shard.Result) { done(result.Error) }})
+	replica.host.proposalBytes += replica.leadership.batch.GetSize()
+	entry := &raftpb.Entry{Data: replica.finishEntry()}
+	if replicas := command.GetChangeReplicas().GetReplicas(); replicas != nil {
+		change := makeConfChange(replica.state.Descriptor.Replicas, replicas)
+		change.Context = entry.Data
+		data, err := proto.Marshal(change)
+		if err != nil {
+			panic(fmt.Sprintf("shard %d: encode a configuration change: %v", replica.shardID, err))
+		}
+		entry = &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
+	}
+	replica.leadership.isUrgent = true
+	replica.stepProposal(entry)
+	replica.processReady()
+}
+
+func (replica *Replica) proposeReplicas(replicas []*pb.ReplicaDescriptor, done func(*pb.Error)) {
+	descriptor := replica.state.Descriptor
+	change := &shardpb.ChangeReplicas{Generation: descriptor.Generation, Replicas: replicas, NextReplicaSequence: descriptor.NextReplicaSequence}
+	for _, peer := range replicas {
+		change.NextReplicaSequence = max(change.NextReplicaSequence, peer.GetReplicaID().GetSequence()+1)
+	}
+	replica.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: change}}, done)
+}
+
+// Split moves [keys[i], keys[i+1]) to the new shard shardIDs[i].
+func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done func(*pb.Error)) {
+	if failure := replica.checkDescriptorChange(); failure != nil {
+		done(failure)
+		return
+	}
+	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys}
+	for _, id := range shardIDs {
+		split.ShardIds = append(split.ShardIds, uint64(id))
+	}
+	replica.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_Split{Split: split}}, done)
+}
+
+// AddReplica adds a learner on node, in place of any other learner. The leader then makes it a voter
+// and removes replaces, which may be zero. done runs when the learner is added.
+func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
+	failure := replica.checkDescriptorChange()
+	descriptor := replica.state.Descriptor
+	switch {
+	case failure != nil:
+	case descriptor.Generation != generation:
+		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", descriptor.Generation, generation)
+	case findRole(descriptor, roleIncoming) != nil:
+		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is finishing another move")
+	case descriptor.FindReplica(node) != nil:
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d already has a replica on node %d", replica.shardID, node)
+	case replaces != 0 && (descriptor.FindReplica(replaces.GetNode()).GetReplicaID() != replaces || !descriptor.FindReplica(replaces.GetNode()).IsVoter()):
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d has no voter to replace on node %d", replica.shardID, replaces.GetNode())
+	case findRole(descriptor, roleLearner) != nil:
+		replica.removeLearner(func(failure *pb.Error) {
+			if failure != nil {
+				done(failure)
+			} else {
+				replica.AddReplica(generation+1, node, replaces, done)
+			}
+		})
+		return
+	}
+	if failure != nil {
+		done(failure)
+		return
+	}
+	learner := &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(descriptor.NextReplicaSequence, node)), Role: roleLearner, ReplacesId: uint64(replaces)}
+	replica.proposeReplicas(append(slices.Clip(descriptor.Replicas), learner), done)
+}
+
+func (replica *Replica) removeLearner(done func(*pb.Error)) {
+	replicas := slices.Clone(replica.state.Descriptor.Replicas)
+	replica.proposeReplicas(slices.DeleteFunc(replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role == roleLearner }), done)
+}
+
+// advanceMembership takes the next step of a move. A step that fails is taken again later.
+func (replica *Replica) advanceMembership(now time.Duration) {
+	descriptor := replica.state.Descriptor
+	if !slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter }) {
+		return
+	}
+	replica.requestTick()
+	if replica.checkDescriptorChange() != nil {
+		return
+	}
+	ignoreFailure := func(*pb.Error) {}
+	learner := findRole(descriptor, roleLearner)
+	progress := replica.leadership.findFollower(learner.GetReplicaID())
+	switch {
+	case learner == nil && descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing:
+		replica.requestTransfer()
+	case learner == nil:
+		var replicas []*pb.ReplicaDescriptor
+		for _, peer := range descriptor.Replicas {
+			if peer.Role != roleOutgoing {
+				replicas = append(replicas, &pb.ReplicaDescriptor{Id: peer.Id})
+			}
+		}
+		replica.proposeReplicas(replicas, ignoreFailure)
+	case !replica.isLive(progress.id):
+		if now-progress.liveTime >= learnerTimeout {
+			replica.removeLearner(ignoreFailure)
+		}
+	case progress.isVerified && progress.matchIndex >= replica.leadership.tickCommitIndex:
+		replica.enterJointConfiguration(learner, ignoreFailure)
+	}
+}
+
+func (replica *Replica) enterJointConfiguration(learner *pb.ReplicaDescriptor, done func(*pb.Error)) {
+	joint := &pb.ShardDescriptor{}
+	for _, peer := range replica.state.Descriptor.Replicas {
+		role := roleVoter
+		switch peer.Id {
+		case learner.Id:
+			role = roleIncoming
+		case learner.ReplacesId:
+			role = roleOutgoing
+		}
+		joint.Replicas = append(joint.Replicas, &pb.ReplicaDescriptor{Id: peer.Id, Role: role})
+	}
+	isUsable := func(id identity.ReplicaID) bool {
+		return id == replica.id || (replica.isLive(id) && replica.leadership.findFollower(id).isVerified)
+	}
+	if joint.HasQuorum(isUsable) {
+		replica.proposeReplicas(joint.Replicas, done)
+	}
+}

@@ -1,0 +1,214 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// MessageKind selects the meaning of a Message's fields.
+type MessageKind uint8
+
+// The message kinds. The values are part of the peer protocol.
+const (
+	// KindRaft carries Raft. Index is the sender's commit index.
+	KindRaft MessageKind = iota + 1
+	// KindConfirm asks whether Term is still current. Nonce is the round.
+	KindConfirm
+	// KindConfirmReply repeats the Term and Nonce of a KindConfirm whose term is current.
+	KindConfirmReply
+	// KindTimestampRequest asks the leader to commit an entry at or above Timestamp.
+	KindTimestampRequest
+	// KindLeaderQuery asks whether the receiver still leads in Term.
+	KindLeaderQuery
+	// KindNotLeader says that the sender does not lead in Term.
+	KindNotLeader
+	// KindProbe comes from an unverified replica, and asks for a KindProbeReply with its Nonce.
+	KindProbe
+	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry.
+	KindProbeReply
+	// KindAdmission says that the marker for Nonce is committed at Index in Term, and that the
+	// leader believes the receiver to hold the entry at MatchIndex with LogTerm.
+	KindAdmission
+	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
+	KindTermRequest
+	// KindRecoveryRequest asks the receiver to start a recovery election above Term.
+	KindRecoveryRequest
+	// KindMissing says that the sender's node has no usable replica with the ID in From.
+	KindMissing
+	// KindRemoved says that a committed descriptor no longer has the receiver.
+	KindRemoved
+	kindLimit
+)
+
+// messageFlags qualify a Message.
+type messageFlags uint8
+
+const (
+	flagVerified    messageFlags = 1 << iota // The sender is verified.
+	flagIntact                               // The sender has lost no state.
+	flagLeader                               // The sender leads.
+	flagRecovery                             // The vote request belongs to a recovery election.
+	flagForced                               // The recovery may proceed without some voters.
+	flagNeedsMarker                          // The probe also asks the leader for a marker.
+	flagReject                               // Encodes Raft.Reject.
+)
+
+// Message goes from one replica of a shard to another.
+type Message struct {
+	Kind     MessageKind
+	flags    messageFlags
+	Shard    identity.ShardID
+	From, To identity.ReplicaID
+
+	Term, Index, LogTerm, MatchIndex, Nonce uint64
+	Timestamp                               hlc.Timestamp
+	Raft                                    *raftpb.Message
+}
+
+func (message *Message) hasFlag(flag messageFlags) bool { return message.flags&flag != 0 }
+
+// encoder converts messages to the parts of a transport message, without copying entry data.
+type encoder struct {
+	header []byte
+	parts  [][]byte
+}
+
+// encodeMessage returns parts that are valid until the next call.
+func (encoder *encoder) encodeMessage(message *Message) [][]byte {
+	flags, raftMessage := message.flags, message.Raft
+	if raftMessage.GetReject() {
+		flags |= flagReject
+	}
+	header := append(encoder.header[:0], byte(message.Kind), byte(flags))
+	header = appendNumbers(header, uint64(message.Shard), uint64(message.From), uint64(message.To), message.Index)
+	clear(encoder.parts)
+	parts := append(encoder.parts[:0], nil)
+	if message.Kind != KindRaft {
+		header = appendNumbers(header, message.Term, message.LogTerm, message.MatchIndex, message.Nonce, uint64(message.Timestamp))
+	} else {
+		header = appendNumbers(header, uint64(raftMessage.GetType()), raftMessage.GetTerm(), raftMessage.GetLogTerm(),
+			raftMessage.GetIndex(), raftMessage.GetCommit(), raftMessage.GetRejectHint(),
+			uint64(len(raftMessage.Context)), uint64(len(raftMessage.Entries)))
+		for _, entry := range raftMessage.Entries {
+			header = appendNumbers(header, uint64(entry.GetType()), entry.GetTerm(), uint64(len(entry.Data)))
+			parts = append(parts, entry.Data)
+		}
+		parts = append(parts, raftMessage.Context)
+	}
+	parts[0] = header
+	encoder.header, encoder.parts = header, parts
+	return parts
+}
+
+func appendNumbers(destination []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		destination = binary.AppendUvarint(destination, number)
+	}
+	return destination
+}
+
+var errTruncatedMessage = errors.New("replica message is truncated")
+
+// decoder reads numbers and byte strings, and remembers the first failure.
+type decoder struct {
+	remaining []byte
+	err       error
+}
+
+func (decoder *decoder) readNumber() uint64 {
+	number, length := binary.Uvarint(decoder.remaining)
+	if length <= 0 {
+		decoder.err = errTruncatedMessage
+		return 0
+	}
+	decoder.remaining = decoder.remaining[length:]
+	return number
+}
+
+func (decoder *decoder) readBytes(length uint64) []byte {
+	if length > uint64(len(decoder.remaining)) {
+		decoder.err = errTruncatedMessage
+		return nil
+	}
+	if length == 0 {
+		return nil
+	}
+	result := decoder.remaining[:length:length]
+	decoder.remaining = decoder.remaining[length:]
+	return result
+}
+
+// DecodeMessage parses payload. Entry data in the result aliases payload.
+func DecodeMessage(payload []byte) (Message, error) {
+	if len(payload) < 2 {
+		return Message{}, errTruncatedMessage
+	}
+	message := Message{Kind: MessageKind(payload[0]), flags: messageFlags(payload[1])}
+	if message.Kind == 0 || message.Kind >= kindLimit {
+		return Message{}, fmt.Errorf("replica message has unknown kind %d", message.Kind)
+	}
+	decoder := decoder{remaining: payload[2:]}
+	message.Shard = identity.ShardID(decoder.readNumber())
+	message.From = identity.ReplicaID(decoder.readNumber())
+	message.To = identity.ReplicaID(decoder.readNumber())
+	message.Index = decoder.readNumber()
+	if message.Kind == KindRaft {
+		message.Raft = decoder.readRaftMessage(&message)
+	} else {
+		message.Term, message.LogTerm, message.MatchIndex = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
+		message.Nonce, message.Timestamp = decoder.readNumber(), hlc.Timestamp(decoder.readNumber())
+	}
+	return message, decoder.err
+}
+
+// raftMessageStorage holds a Raft message and the targets of its pointer fields in one allocation.
+type raftMessageStorage struct {
+	message                                            raftpb.Message
+	from, to, term, logTerm, index, commit, rejectHint uint64
+	messageType                                        raftpb.MessageType
+	isReject                                           bool
+}
+
+// entryStorage does the same for an entry.
+type entryStorage struct {
+	entry                   raftpb.Entry
+	term, index, dataLength uint64
+	entryType               raftpb.EntryType
+}
+
+func (decoder *decoder) readRaftMessage(envelope *Message) *raftpb.Message {
+	storage := &raftMessageStorage{from: uint64(envelope.From), to: uint64(envelope.To), isReject: envelope.hasFlag(flagReject)}
+	storage.messageType = raftpb.MessageType(decoder.readNumber())
+	storage.term, storage.logTerm, storage.index = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
+	storage.commit, storage.rejectHint = decoder.readNumber(), decoder.readNumber()
+	message := &storage.message
+	message.Type, message.From, message.To, message.Term = &storage.messageType, &storage.from, &storage.to, &storage.term
+	message.LogTerm, message.Index, message.Commit = &storage.logTerm, &storage.index, &storage.commit
+	message.Reject, message.RejectHint = &storage.isReject, &storage.rejectHint
+
+	contextLength, entryCount := decoder.readNumber(), decoder.readNumber()
+	if entryCount > uint64(len(decoder.remaining)) {
+		decoder.err = errTruncatedMessage
+		return nil
+	}
+	entries := make([]entryStorage, entryCount)
+	message.Entries = make([]*raftpb.Entry, entryCount)
+	for offset := range entries {
+		target := &entries[offset]
+		target.entryType, target.term, target.dataLength = raftpb.EntryType(decoder.readNumber()), decoder.readNumber(), decoder.readNumber()
+		target.index = storage.index + 1 + uint64(offset)
+		target.entry.Type, target.entry.Term, target.entry.Index = &target.entryType, &target.term, &target.index
+		message.Entries[offset] = &target.entry
+	}
+	for offset := range entries {
+		entries[offset].entry.Data = decoder.readBytes(entries[offset].dataLength)
+	}
+	message.Context = decoder.readBytes(contextLength)
+	return message
+}

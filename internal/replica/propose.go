@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
+const maxBatchBytes = 512 << 10
+
+// proposal is a command that waits for its result: a client's write, or an internal command.
+type proposal struct {
+	write   *pb.WriteRequest
+	respond Responder
+	done    func(shard.Result)
+}
+
+// proposedEntry is an entry of the current term that is not yet applied.
+type proposedEntry struct {
+	// firstTimestamp identifies the entry: timestamps increase strictly along the log.
+	firstTimestamp hlc.Timestamp
+	proposals      []proposal
+	byteCount      int
+}
+
+// Write proposes a validated write whose home key is in this shard. respond runs on the loop.
+func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
+	failure := replica.checkLeader()
+	if failure == nil {
+		failure = replica.checkTimestamp("cutoff", hlc.Timestamp(request.Cutoff))
+	}
+	if host := replica.host; failure == nil && (host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused) {
+		host.stats.RefusedRequests++
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
+	}
+	if failure != nil {
+		respond(&pb.Response{Error: failure})
+		return
+	}
+	previousSize := replica.leadership.batch.GetSize()
+	replica.leadership.batch.AddWrite(request)
+	replica.addProposal(proposal{write: request, respond: respond}, previousSize)
+}
+
+// Propose proposes an internal command that does not change the descriptor. done runs on the loop.
+func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
+	if failure := replica.checkLeader(); failure != nil {
+		done(shard.Result{Error: failure})
+		return
+	}
+	previousSize := replica.leadership.batch.GetSize()
+	replica.leadership.batch.AddCommand(command)
+	replica.addProposal(proposal{done: done}, previousSize)
+}
+
+func (replica *Replica) checkLeader() *pb.Error {
+	if replica.leadership == nil {
+		replica.QueryLeader()
+		return replica.newNotLeaderError()
+	}
+	if !replica.verification.isVerified {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
+	}
+	return nil
+}
+
+func (replica *Replica) addProposal(added proposal, previousSize int) {
+	leadership := replica.leadership
+	leadership.batched = append(leadership.batched, added)
+	replica.host.proposalBytes += leadership.batch.GetSize() - previousSize
+	if leadership.batch.GetSize() >= maxBatchBytes {
+		replica.processReady()
+		if replica.leadership == leadership {
+			replica.proposeBatch()
+		}
+	}
+	replica.markChanged()
+}
+
+// proposeBatch turns the batched commands into an entry. Raft's output must have been processed.
+func (replica *Replica) proposeBatch() {
+	leadership := replica.leadership
+	isNeeded := len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp
+	if !isNeeded || leadership.transferTarget != 0 {
+		return
+	}
+	data := replica.finishEntry()
+	replica.stepProposal(&raftpb.Entry{Data: data})
+}
+
+// finishEntry stamps the batch, registers its proposals and returns the entry's data.
+func (replica *Replica) finishEntry() []byte {
+	leadership, host := replica.leadership, replica.host
+	first := max(host.Clock.GetTimestamp(), replica.highestLogTimestamp+1, leadership.batch.GetMinTimestamp(), leadership.requestedTimestamp)
+	count := len(leadership.batched)
+	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
+	host.Clock.Observe(replica.highestLogTimestamp)
+	host.stats.ProposedEntries++
+	host.stats.ProposedCommands += uint64(count)
+	if count > 0 {
+		leadership.proposed = append(leadership.proposed, proposedEntry{firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize()})
+		leadership.batched = make([]proposal, 0, count)
+	}
+	return leadership.batch.Finish(first)
+}
+
+// stepProposal appends entry to the log of a leader that is not transferring its leadership.
+func (replica *Replica) stepProposal(entry *raftpb.Entry) {
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(replica.id)), Entries: []*raftpb.Entry{entry}}
+	if err := replica.raft.Step(message); err != nil {
+		status := replica.raft.BasicStatus()
+		panic(fmt.Sprintf("shard %d: Raft refused a proposal (leader: %t, transferee: %d): %v",
+			replica.shardID, status.RaftState == raft.StateLeader, status.LeadTransferee, err))
+	}
+	replica.markChanged()
+}
+
+// deliverResults answers the proposals of an applied entry, if this leader proposed it.
+func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Result) {
+	leadership := replica.leadership
+	if leadership == nil || len(leadership.proposed) == 0 || entry.GetTerm() != leadership.term {
+		return
+	}
+	head := leadership.proposed[0]
+	if header, _ := shard.ReadEntryHeader(entry); header.FirstTimestamp != head.firstTimestamp {
+		return
+	}
+	leadership.proposed[0] = proposedEntry{}
+	leadership.proposed = leadership.proposed[1:]
+	replica.host.proposalBytes -= head.byteCount
+	responses := make([]pb.Response, len(head.proposals))
+	for index, proposal := range head.proposals {
+		result := results[index]
+		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
+			result.Error.Routes = []*pb.Route{replica.GetRoute()}
+		}
+		switch {
+		case proposal.write == nil:
+			proposal.done(result)
+		case result.IsPending:
+			replica.host.Listener.OnPendingWrite(replica, proposal.write, proposal.respond)
+		default:
+			responses[index].Write, responses[index].Error = result.Write, result.Error
+			proposal.respond(&responses[index])
+		}
+	}
+}
+
+// failProposals answers the proposals of a leadership that has ended.
+func (replica *Replica) failProposals(leadership *leadership) {
+	failAll := func(proposals []proposal, failure *pb.Error) {
+		for _, proposal := range proposals {
+			if proposal.write == nil {
+				proposal.done(shard.Result{Error: failure})
+			} else {
+				proposal.respond(&pb.Response{Error: failure})
+			}
+		}
+	}
+	for _, entry := range leadership.proposed {
+		replica.host.proposalBytes -= entry.byteCount
+		failAll(entry.proposals, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "lost its leadership after logging the write"))
+	}
+	if len(leadership.batched) > 0 {
+		replica.host.proposalBytes -= leadership.batch.GetSize()
+		failAll(leadership.batched, replica.newNotLeaderError())
+	}
+}

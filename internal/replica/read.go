@@ -1,0 +1,257 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	// readTimeout bounds how long a read waits for its timestamp or for prepared writes.
+	readTimeout = 2 * time.Second
+	// maxReadCount bounds the reads that wait or run on a node.
+	maxReadCount = 20_000
+	// readsPerTask is how many small reads share a task. A long scan has its own.
+	readsPerTask     = 32
+	maxSmallScanRows = 200
+)
+
+// read is a request that waits until the replica's state is final for its span and timestamp.
+//
+// A latest read passes these conditions in order; a read at a timestamp only the last two:
+//  1. The leadership is confirmed, and the commit index of that moment is applied.
+//  2. The overlapping writes that were prepared then are resolved. This fixes the timestamp.
+//  3. The applied timestamp has reached the read's.
+//  4. The overlapping writes prepared at or below it are resolved.
+type read struct {
+	replica *Replica
+	// span is empty if the read ignores prepared writes.
+	span      keyspan.Span
+	index     uint64
+	barrier   hlc.Timestamp
+	timestamp hlc.Timestamp
+	deadline  time.Duration
+
+	// Either request and respond are set, or done is.
+	request *pb.Request
+	respond Responder
+	done    func(*pb.Error)
+}
+
+type readState struct {
+	waiting []*read
+	// requestedTimestamp is the highest timestamp that this replica has asked its leader for.
+	requestedTimestamp hlc.Timestamp
+}
+
+// Read serves a get or scan that lies in span. respond runs on any goroutine.
+func (replica *Replica) Read(request *pb.Request, span keyspan.Span, timestamp hlc.Timestamp, respond Responder) {
+	replica.startRead(&read{request: request, span: span, timestamp: timestamp, respond: respond})
+}
+
+// WaitUntilReadable calls done, on the loop, once the state is final for span at timestamp. If
+// timestamp is zero, that is the highest applied timestamp during done, and the read is linearizable.
+func (replica *Replica) WaitUntilReadable(span keyspan.Span, timestamp hlc.Timestamp, done func(*pb.Error)) {
+	replica.startRead(&read{span: span, timestamp: timestamp, done: done})
+}
+
+func (replica *Replica) startRead(read *read) {
+	host := replica.host
+	read.replica, read.deadline = replica, host.Loop.GetMonotonicTime()+readTimeout
+	host.readCount++
+	host.stats.Reads++
+	var failure *pb.Error
+	switch {
+	case host.readCount+int(host.runningReadCount.Load()) > maxReadCount:
+		host.stats.RefusedRequests++
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d reads are in progress", host.Node, maxReadCount)
+	case read.timestamp == 0:
+		failure = replica.checkLeader()
+	case !replica.verification.isVerified:
+		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
+	default:
+		failure = replica.checkTimestamp("read_timestamp", read.timestamp)
+	}
+	switch {
+	case failure != nil:
+		replica.failRead(read, failure)
+	case read.timestamp == 0:
+		replica.requestConfirmation(read)
+	default:
+		replica.advanceRead(read)
+	}
+}
+
+// isReadable reports whether read has passed its conditions, and records its progress.
+func (replica *Replica) isReadable(read *read) bool {
+	state := replica.state
+	if state.AppliedIndex < read.index || state.HighestTimestamp < read.timestamp {
+		return false
+	}
+	var oldestPrepared hlc.Timestamp
+	if len(state.Prepared) > 0 && !read.span.IsEmpty() {
+		oldestPrepared = state.GetOldestPrepared(read.span)
+	}
+	if read.timestamp == 0 {
+		if read.barrier == 0 {
+			read.barrier = state.HighestTimestamp
+		}
+		if oldestPrepared != 0 && oldestPrepared <= read.barrier {
+			return false
+		}
+		if read.done != nil {
+			return true
+		}
+		read.timestamp = state.HighestTimestamp
+	}
+	return oldestPrepared == 0 || oldestPrepared > read.timestamp
+}
+
+// advanceRead runs read or makes it wait.
+func (replica *Replica) advanceRead(read *read) {
+	host := replica.host
+	switch {
+	case replica.isClosed:
+		replica.failRead(read, replica.newNotLeaderError())
+	case !replica.isReadable(read):
+		replica.reads.waiting = append(replica.reads.waiting, read)
+		if read.timestamp > max(replica.state.HighestTimestamp, replica.reads.requestedTimestamp) {
+			replica.requestTimestamp(read.timestamp)
+		} else if replica.leadership == nil && len(replica.reads.waiting) == 1 {
+			replica.repeatTimestampRequest()
+		}
+		replica.requestTick()
+	case read.done == nil:
+		if host.readyReads = append(host.readyReads, read); len(host.readyReads) == 1 {
+			host.Loop.Defer(env.PhaseSubmit, host.submitReadsFunc)
+		}
+	case !read.span.IsEmpty() && !replica.state.Descriptor.GetKeySpan().ContainsSpan(read.span):
+		replica.failRead(read, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not contain %s", read.span))
+	default:
+		host.readCount--
+		read.done(nil)
+	}
+}
+
+// releaseReads runs the waiting reads that a new state permits.
+func (replica *Replica) releaseReads() {
+	waiting := replica.reads.waiting
+	replica.reads.waiting = nil
+	for _, read := range waiting {
+		replica.advanceRead(read)
+	}
+}
+
+func (replica *Replica) failRead(read *read, failure *pb.Error) {
+	replica.host.readCount--
+	if read.done != nil {
+		read.done(failure)
+	} else {
+		read.respond(&pb.Response{Error: failure})
+	}
+}
+
+func (replica *Replica) tickReads(now time.Duration) {
+	if len(replica.reads.waiting) == 0 {
+		return
+	}
+	var expired []*read
+	replica.reads.waiting = slices.DeleteFunc(replica.reads.waiting, func(read *read) bool {
+		if now >= read.deadline {
+			expired = append(expired, read)
+		}
+		return now >= read.deadline
+	})
+	for _, read := range expired {
+		replica.failRead(read, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "did not reach a final state for the read within %s", readTimeout))
+	}
+	replica.repeatTimestampRequest()
+	replica.requestTick()
+}
+
+// requestTimestamp makes the leader commit an entry at or above timestamp, and say so at once.
+func (replica *Replica) requestTimestamp(timestamp hlc.Timestamp) {
+	replica.reads.requestedTimestamp = max(replica.reads.requestedTimestamp, timestamp)
+	if leadership := replica.leadership; leadership != nil {
+		leadership.requestedTimestamp = max(leadership.requestedTimestamp, timestamp)
+		replica.markChanged()
+	} else if replica.leaderID != 0 {
+		replica.sendMessage(replica.leaderID, &Message{Kind: KindTimestampRequest, Term: replica.hardState.Term, Timestamp: timestamp})
+	}
+}
+
+// repeatTimestampRequest asks again for what the waiting reads need, after a loss or an election.
+func (replica *Replica) repeatTimestampRequest() {
+	var timestamp hlc.Timestamp
+	for _, read := range replica.reads.waiting {
+		timestamp = max(timestamp, read.timestamp)
+	}
+	if timestamp != 0 {
+		replica.reads.requestedTimestamp = 0
+		replica.requestTimestamp(timestamp)
+	}
+}
+
+func (replica *Replica) handleTimestampRequest(message *Message) {
+	if replica.leadership == nil {
+		replica.sendMessage(message.From, &Message{Kind: KindNotLeader, Term: message.Term})
+		return
+	}
+	if replica.checkTimestamp("read_timestamp", message.Timestamp) == nil {
+		replica.leadership.isUrgent = true
+		replica.requestTimestamp(message.Timestamp)
+		replica.sendHeartbeat(message.From)
+	}
+}
+
+// submitReads hands the cycle's runnable reads to the executor.
+func (host *Host) submitReads() {
+	reads := host.readyReads
+	host.readyReads = make([]*read, 0, len(reads))
+	for len(reads) > 0 {
+		count := 1
+		for count < min(len(reads), readsPerTask) && reads[0].isSmall() && reads[count].isSmall() {
+			count++
+		}
+		batch := reads[:count]
+		reads = reads[count:]
+		host.readCount -= count
+		host.runningReadCount.Add(int64(count))
+		host.Executor.Submit(env.TaskRead, func() {
+			for _, read := range batch {
+				read.respond(read.execute())
+			}
+			host.runningReadCount.Add(-int64(len(batch)))
+		})
+	}
+}
+
+func (read *read) isSmall() bool {
+	scan := read.request.Scan
+	return scan == nil || (scan.Limit > 0 && scan.Limit <= maxSmallScanRows)
+}
+
+// execute runs off the loop.
+func (read *read) execute() *pb.Response {
+	var response *pb.Response
+	var err error
+	replica := read.replica
+	if get := read.request.Get; get != nil {
+		response, err = replica.machine.Get(get.Key, read.timestamp)
+	} else {
+		response, err = replica.machine.Scan(read.request.Scan, read.timestamp)
+	}
+	if err != nil {
+		replica.host.Loop.Post(func() { replica.host.Listener.OnStorageError(replica, err) })
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d on node %d failed to read: %v", replica.shardID, replica.host.Node, err)}
+	}
+	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
+		response.Error.Routes = []*pb.Route{{Shard: replica.machine.GetState().Descriptor}}
+	}
+	return response
+}
+

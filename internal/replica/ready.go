@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// processChanges runs once per cycle for a replica that has new input.
+func (replica *Replica) processChanges() {
+	// Raft's output comes first, so that nothing is proposed on behalf of a leadership that has ended.
+	replica.processReady()
+	if replica.leadership == nil {
+		return
+	}
+	replica.proposeBatch()
+	replica.processReady()
+	if replica.leadership != nil {
+		replica.processMarkers()
+		replica.raiseUrgentIndex()
+		replica.requestTick()
+		replica.advanceMembership(replica.host.Loop.GetMonotonicTime())
+	}
+	if replica.leadership != nil {
+		replica.startConfirmation()
+	}
+}
+
+// processReady sends, stores and applies what Raft has produced.
+func (replica *Replica) processReady() {
+	if replica.isClosed || !replica.raft.HasReady() {
+		return
+	}
+	ready := replica.raft.Ready()
+	previousTerm := replica.hardState.Term
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		replica.hardState.Term, replica.hardState.Vote, replica.hardState.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+	}
+	// A vote request that leaves before its term is durable can elect two leaders in one term.
+	var afterSync []*raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgVote:
+			afterSync = append(afterSync, message)
+		case raftpb.MsgStorageAppend:
+			if afterSync == nil {
+				afterSync = message.Responses
+			} else {
+				afterSync = append(afterSync, message.Responses...)
+			}
+		case raftpb.MsgStorageApply:
+			replica.queueEntries(message.Entries)
+		case raftpb.MsgSnap:
+			replica.host.Listener.OnSnapshotNeeded(replica, identity.ReplicaID(message.GetTo()))
+		case raftpb.MsgApp:
+			if replica.shouldSendAppend(message) {
+				replica.sendRaftMessage(message)
+			}
+		default:
+			replica.sendRaftMessage(message)
+		}
+	}
+	if ready.MustSync {
+		lowestTimestamp, err := replica.recordEntries(ready.Entries)
+		if err != nil {
+			replica.host.Listener.OnStorageError(replica, err)
+			return
+		}
+		replica.appendToLog(ready.Entries, lowestTimestamp)
+	}
+	if len(afterSync) > 0 {
+		replica.host.Log.Sync(func() { replica.deliverAfterSync(afterSync) })
+	}
+	// This comes last, because its listeners may call back into the replica.
+	if ready.SoftState != nil || replica.hardState.Term != previousTerm {
+		replica.handleLeaderChange()
+	}
+}
+
+// appendToLog writes entries and the hard state atomically. They are durable after the next sync.
+func (replica *Replica) appendToLog(entries []*raftpb.Entry, lowestTimestamp hlc.Timestamp) {
+	replica.hardState.IsVerified = replica.verification.isIntact
+	replica.group.Append(entries, replica.hardState, lowestTimestamp)
+}
+
+func (replica *Replica) deliverAfterSync(messages []*raftpb.Message) {
+	if replica.isClosed {
+		return
+	}
+	for _, message := range messages {
+		if message.GetTo() == uint64(replica.id) {
+			replica.stepRaft(message)
+		} else {
+			replica.sendRaftMessage(message)
+		}
+	}
+}
+
+func (replica *Replica) stepRaft(message *raftpb.Message) {
+	// Step fails only for a response from a replica that has left the configuration.
+	_ = replica.raft.Step(message)
+	replica.markChanged()
+}
+
+func (replica *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
+	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
+	if raftMessage.GetType() == raftpb.MsgVote && replica.isRecoveryTerm(raftMessage.GetTerm()) {
+		message.flags = flagRecovery
+	}
+	replica.sendMessage(identity.ReplicaID(raftMessage.GetTo()), &message)
+}
+
+// sendMessage addresses message, adds the sender's status flags and sends it.
+func (replica *Replica) sendMessage(to identity.ReplicaID, message *Message) {
+	message.Shard, message.From, message.To = replica.shardID, replica.id, to
+	message.flags |= replica.getStatusFlags()
+	replica.host.SendMessage(message)
+}
+
+func (replica *Replica) getStatusFlags() (flags messageFlags) {
+	if replica.verification.isVerified {
+		flags |= flagVerified
+	}
+	if replica.verification.isIntact {
+		flags |= flagIntact
+	}
+	if replica.leadership != nil {
+		flags |= flagLeader
+	}
+	return flags
+}
+
+// broadcastMessage sends message to the shard's other replicas.
+func (replica *Replica) broadcastMessage(message Message) {
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if peer.GetReplicaID() != replica.id {
+			replica.sendMessage(peer.GetReplicaID(), &message)
+		}
+	}
+}
+
+// HandleMessage processes a message that is addressed to this replica.
+func (replica *Replica) HandleMessage(message *Message) {
+	descriptor := replica.state.Descriptor
+	if message.Kind == KindRemoved {
+		replica.host.Listener.OnRemoved(replica)
+		return
+	}
+	if message.From.GetSequence() < descriptor.NextReplicaSequence && descriptor.FindReplica(message.From.GetNode()).GetReplicaID() != message.From {
+		if message.Kind != KindMissing {
+			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
+		}
+		return
+	}
+	switch message.Kind {
+	case KindRaft:
+		replica.handleRaftMessage(message)
+		return
+	case KindConfirmReply:
+		replica.handleConfirmReply(message)
+		return
+	}
+	// The handlers below read the term and the role, which must reflect every stepped message.
+	replica.processReady()
+	if replica.isClosed {
+		return
+	}
+	switch message.Kind {
+	case KindConfirm:
+		replica.handleConfirm(message)
+	case KindTimestampRequest:
+		replica.handleTimestampRequest(message)
+	case KindLeaderQuery:
+		replica.handleLeaderQuery(message)
+	case KindNotLeader:
+		replica.handleNotLeader(message)
+	case KindProbe:
+		replica.handleProbe(message)
+	case KindProbeReply:
+		replica.handleProbeReply(message)
+	case KindAdmission:
+		replica.handleAdmission(message)
+	case KindTermRequest:
+		replica.handleTermRequest(message)
+	case KindRecoveryRequest:
+		replica.startRecoveryElection(message.Term, message.hasFlag(flagForced))
+	case KindMissing:
+		replica.handleMissing(message)
+	}
+}
+
+func (replica *Replica) handleRaftMessage(message *Message) {
+	if !replica.admitRaftMessage(message) {
+		return
+	}
+	switch message.Raft.GetType() {
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		replica.recordFollowerResponse(message)
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		replica.observeCandidate(message)
+	case raftpb.MsgTimeoutNow:
+		if !replica.host.Liveness.CanLead(replica.host.Node) {
+			return
+		}
+	}
+	replica.stepRaft(message.Raft)
+}

@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// recoveryElectionTimeout is how long a recovery election has before another may start, and how
+// long a forced one waits for the missing votes.
+const recoveryElectionTimeout = 500 * time.Millisecond
+
+// probeReply is a peer's status.
+type probeReply struct {
+	id                        identity.ReplicaID
+	flags                     messageFlags
+	term, lastIndex, lastTerm uint64
+}
+
+// recoveryState is a replica's part in a recovery election, which it started or voted in.
+type recoveryState struct {
+	term      uint64
+	candidate identity.ReplicaID
+	// candidateBoot guards against a candidate that restarts from an old disk and reuses the term.
+	candidateBoot identity.BootID
+	hasWinner     bool
+	startTime     time.Duration
+	isForced      bool
+	// votes are withheld from Raft until there are enough.
+	votes []*raftpb.Message
+}
+
+func (replica *Replica) findProbeReply(id identity.ReplicaID) *probeReply {
+	for index, reply := range replica.verification.replies {
+		if reply.id == id {
+			return &replica.verification.replies[index]
+		}
+	}
+	return nil
+}
+
+func (replica *Replica) handleProbeReply(message *Message) {
+	verification := &replica.verification
+	if verification.isVerified || message.Nonce != verification.nonce || replica.findProbeReply(message.From) != nil {
+		return
+	}
+	verification.replies = append(verification.replies, probeReply{message.From, message.flags, message.Term, message.Index, message.LogTerm})
+	if len(verification.replies) == len(replica.state.Descriptor.Replicas)-1 {
+		replica.evaluateProbe()
+	}
+}
+
+// hasEveryVoter reports whether isMember holds for this replica's every fellow voter.
+func (replica *Replica) hasEveryVoter(isMember func(identity.ReplicaID) bool) bool {
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if peer.IsVoter() && !isMember(peer.GetReplicaID()) {
+			return false
+		}
+	}
+	return true
+}
+
+// evaluateProbe acts if the replies show that too few replicas are verified to admit the others.
+func (replica *Replica) evaluateProbe() {
+	verification, descriptor := &replica.verification, replica.state.Descriptor
+	index, lastTerm := replica.getLastEntry()
+	own := probeReply{replica.id, replica.getStatusFlags(), replica.hardState.Term, index, lastTerm}
+	haveFlags := func(flags messageFlags) func(identity.ReplicaID) bool {
+		return func(id identity.ReplicaID) bool {
+			reply := replica.findProbeReply(id)
+			if id == replica.id {
+				reply = &own
+			}
+			return reply != nil && reply.flags&flags == flags
+		}
+	}
+	if descriptor.HasQuorum(haveFlags(flagVerified)) {
+		return
+	}
+	if descriptor.HasQuorum(haveFlags(flagIntact)) {
+		if verification.isIntact {
+			replica.host.stats.WitnessVerifications++
+			replica.becomeVerified()
+		}
+		return
+	}
+	now, host := replica.host.Loop.GetMonotonicTime(), replica.host
+	isForced := now < host.recoveryDeadline || (host.RecoveryTimeout > 0 && now-verification.startTime >= host.RecoveryTimeout)
+	if !replica.hasEveryVoter(haveFlags(0)) && (!isForced || !descriptor.HasQuorum(haveFlags(0))) {
+		return
+	}
+	var best *probeReply
+	var highestTerm uint64
+	for _, reply := range append(slices.Clip(verification.replies), own) {
+		if reply.flags&flagLeader != 0 {
+			return
+		}
+		highestTerm = max(highestTerm, reply.term)
+		if peer := descriptor.FindReplica(reply.id.GetNode()); !peer.IsVoter() {
+			continue
+		}
+		if best == nil {
+			best = &reply
+		} else if order := cmp.Or(cmp.Compare(reply.lastTerm, best.lastTerm), cmp.Compare(reply.lastIndex, best.lastIndex)); order > 0 ||
+			(order == 0 && replica.isPreferred(reply.id, best.id)) {
+			best = &reply
+		}
+	}
+	request := Message{Kind: KindRecoveryRequest, Term: highestTerm}
+	if isForced {
+		request.flags = flagForced
+	}
+	replica.sendMessage(best.id, &request)
+}
+
+func (replica *Replica) isRecoveryTerm(term uint64) bool {
+	recovery := &replica.verification.recovery
+	return recovery.term == term && recovery.candidate == replica.id
+}
+
+// joinRecoveryElection makes the replica unverified until it applies an entry of the winner. That
+// keeps it from completing an older election that holds a forgotten vote.
+func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term uint64) {
+	replica.restartRejoin()
+	replica.verification.isIntact = false
+	replica.verification.nextProbeTime = replica.host.Loop.GetMonotonicTime() + probeInterval
+	replica.verification.recovery = recoveryState{term: term, candidate: candidate,
+		candidateBoot: replica.host.Transport.GetBootID(candidate.GetNode()), startTime: replica.host.Loop.GetMonotonicTime()}
+}
+
+// startRecoveryElection campaigns for a term above highestTerm, the highest among the voters.
+func (replica *Replica) startRecoveryElection(highestTerm uint64, isForced bool) {
+	recovery := &replica.verification.recovery
+	isRecent := recovery.term != 0 && replica.host.Loop.GetMonotonicTime()-recovery.startTime < 2*recoveryElectionTimeout
+	if isRecent || replica.hardState.Term > highestTerm || replica.leadership != nil {
+		return
+	}
+	// A higher term makes Raft a follower, which MsgTimeoutNow turns into a candidate without PreVote.
+	self := new(uint64(replica.id))
+	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: self, Term: new(highestTerm + 1)})
+	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: self})
+	if status := replica.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
+		replica.host.stats.RecoveryElections++
+		replica.joinRecoveryElection(replica.id, status.GetTerm())
+		replica.verification.recovery.isForced = isForced
+	}
+	replica.processReady()
+}
+
+func (replica *Replica) handleRecoveryVoteRequest(message *Message) {
+	replica.processReady()
+	// An old copy may have voted in its current term without remembering it.
+	if replica.isClosed || message.Raft.GetTerm() <= replica.hardState.Term {
+		return
+	}
+	replica.stepRaft(message.Raft)
+	if replica.raft.BasicStatus().GetVote() == uint64(message.From) {
+		replica.joinRecoveryElection(message.From, message.Raft.GetTerm())
+	}
+	replica.processReady()
+}
+
+func (replica *Replica) handleRecoveryVote(message *Message) {
+	recovery := &replica.verification.recovery
+	if message.Raft.GetReject() {
+		// The voter's log is more recent. Even a forced recovery must not discard it.
+		recovery.isForced = false
+		return
+	}
+	if !replica.hasRecoveryVote(message.From) {
+		recovery.votes = append(recovery.votes, message.Raft)
+	}
+	if replica.hasEveryVoter(replica.hasRecoveryVote) {
+		replica.releaseRecoveryVotes()
+	}
+}
+
+func (replica *Replica) hasRecoveryVote(id identity.ReplicaID) bool {
+	return id == replica.id || slices.ContainsFunc(replica.verification.recovery.votes, func(vote *raftpb.Message) bool { return vote.GetFrom() == uint64(id) })
+}
+
+func (replica *Replica) tickRecoveryElection(now time.Duration) {
+	recovery := &replica.verification.recovery
+	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= recoveryElectionTimeout &&
+		replica.state.Descriptor.HasQuorum(replica.hasRecoveryVote) {
+		replica.logger.Warn("recovering without all voters; writes that only the missing voters hold are lost", "term", recovery.term)
+		recovery.isForced = false
+		replica.releaseRecoveryVotes()
+	}
+}
+
+func (replica *Replica) releaseRecoveryVotes() {
+	for _, vote := range replica.verification.recovery.votes {
+		replica.stepRaft(vote)
+	}
+}
+
+// recordRecoveryWinner reports whether leader, in term, is the candidate that this replica supported.
+func (replica *Replica) recordRecoveryWinner(leader identity.ReplicaID, term uint64) bool {
+	recovery := &replica.verification.recovery
+	if recovery.term != term || recovery.candidate != leader || recovery.candidateBoot != replica.host.Transport.GetBootID(leader.GetNode()) {
+		return false
+	}
+	recovery.hasWinner = true
+	return true
+}

@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightBytes    = 8 << 20
+	maxInflightMessages = 1024
+	maxApplyingBytes    = 16 << 20
+	// quorumCheckTicks is how many Raft ticks pass before a leader that hears no majority steps
+	// down, or abandons a leadership transfer.
+	quorumCheckTicks = 10
+)
+
+// Replica is one member of a shard's Raft group.
+type Replica struct {
+	host    *Host
+	id      identity.ReplicaID
+	shardID identity.ShardID
+	logger  *slog.Logger
+	machine *shard.Machine
+	group   *raftlog.Group
+	raft    *raft.RawNode
+
+	// state is the machine's state after the last apply that the loop has seen finish.
+	state *shard.State
+	// hardState is Raft's latest. Its Commit may be ahead of the log's copy.
+	hardState raftlog.HardState
+	leaderID  identity.ReplicaID
+	// highestLogTimestamp is at or above every timestamp in the checkpoint and the log.
+	highestLogTimestamp hlc.Timestamp
+	// descriptorChangeIndexes are the unapplied splits and membership changes, in log order.
+	descriptorChangeIndexes []uint64
+
+	// leadership is nil unless this replica leads.
+	leadership   *leadership
+	verification Verification
+	election     electionState
+	reads        readState
+	apply        applyState
+	checkpoint   checkpointState
+
+	queueMembership uint8
+	isClosed        bool
+	// taskCount counts applies and checkpoints in flight. onStopped runs when it reaches zero.
+	taskCount int
+	onStopped func()
+}
+
+// Open returns the replica of machine, whose state must be its last checkpoint. It does nothing
+// until Start.
+func Open(host *Host, machine *shard.Machine) (*Replica, error) {
+	state := machine.GetState()
+	replica := &Replica{
+		host:                host,
+		id:                  state.Descriptor.FindReplica(host.Node).GetReplicaID(),
+		shardID:             state.Descriptor.GetShardID(),
+		logger:              host.Logger.With("shard", state.Descriptor.Id),
+		machine:             machine,
+		state:               state,
+		highestLogTimestamp: state.HighestTimestamp,
+		checkpoint:          checkpointState{published: state},
+	}
+	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
+	hardState := replica.group.GetHardState()
+	if hardState.Term < state.AppliedTerm {
+		hardState.Term, hardState.Vote = state.AppliedTerm, 0
+	}
+	hardState.Commit = min(max(hardState.Commit, state.AppliedIndex), replica.group.LastIndex())
+	replica.hardState = hardState
+	for index := state.AppliedIndex + 1; index <= replica.group.LastIndex(); {
+		entries, err := replica.group.Entries(index, replica.group.LastIndex()+1, maxApplyingBytes)
+		if err != nil {
+			return nil, fmt.Errorf("read entry %d of shard %d: %w", index, replica.shardID, err)
+		}
+		if _, err := replica.recordEntries(entries); err != nil {
+			return nil, err
+		}
+		index += uint64(len(entries))
+	}
+	var err error
+	replica.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(replica.id),
+		ElectionTick:              quorumCheckTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{replica.group, replica},
+		Applied:                   state.AppliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{replica.logger},
+	})
+	return replica, err
+}
+
+// Start makes the replica take part in its shard. A verified replica waits campaignDelay for a
+// leader before it campaigns.
+func (replica *Replica) Start(verification Verification, campaignDelay time.Duration) {
+	replica.watchPeers(nil, replica.state.Descriptor)
+	replica.startVerification(verification)
+	replica.scheduleCampaign(campaignDelay)
+	replica.markChanged()
+}
+
+// Close fails the replica's requests and stops it. onStopped runs on the loop, once its tasks have
+// ended and its log writes are durable.
+func (replica *Replica) Close(onStopped func()) {
+	replica.isClosed = true
+	replica.leaderID = 0
+	replica.stopLeading()
+	replica.releaseReads()
+	replica.cancelCampaign()
+	replica.watchPeers(replica.state.Descriptor, nil)
+	replica.onStopped = onStopped
+	replica.taskCount++
+	replica.host.Log.Sync(replica.finishTask)
+}
+
+func (replica *Replica) finishTask() {
+	replica.taskCount--
+	if replica.taskCount == 0 && replica.onStopped != nil {
+		replica.onStopped()
+	}
+}
+
+// watchPeers moves the failure detector's attention from one descriptor's nodes to another's.
+func (replica *Replica) watchPeers(previous, current *pb.ShardDescriptor) {
+	for _, peer := range current.GetReplicas() {
+		if peer.GetReplicaID() != replica.id {
+			replica.host.Liveness.Watch(peer.GetNode())
+		}
+	}
+	for _, peer := range previous.GetReplicas() {
+		if peer.GetReplicaID() != replica.id {
+			replica.host.Liveness.Unwatch(peer.GetNode())
+		}
+	}
+}
+
+// recordEntries notes the timestamps and descriptor changes of entries that replace the log's
+// suffix, and returns their lowest timestamp.
+func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, error) {
+	lowestTimestamp := hlc.MaxTimestamp
+	for _, entry := range entries {
+		header, err := shard.ReadEntryHeader(entry)
+		if err != nil {
+			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.GetIndex(), replica.shardID, err)
+		}
+		indexes := replica.descriptorChangeIndexes
+		for len(indexes) > 0 && indexes[len(indexes)-1] >= entry.GetIndex() {
+			indexes = indexes[:len(indexes)-1]
+		}
+		if header.ChangesDescriptor {
+			indexes = append(indexes, entry.GetIndex())
+		}
+		replica.descriptorChangeIndexes = indexes
+		if header.FirstTimestamp != 0 {
+			lowestTimestamp = min(lowestTimestamp, header.FirstTimestamp)
+			replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
+		}
+	}
+	return lowestTimestamp, nil
+}
+
+// handleTick advances the replica's timeouts. Each part requests another tick if it needs one.
+func (replica *Replica) handleTick() {
+	now := replica.host.Loop.GetMonotonicTime()
+	replica.tickVerification(now)
+	replica.tickReads(now)
+	if replica.leadership != nil {
+		replica.tickLeader(now)
+	}
+}
+
+// GetID returns the replica's Raft ID.
+func (replica *Replica) GetID() identity.ReplicaID { return replica.id }
+
+// GetShardID returns the ID of the replica's shard.
+func (replica *Replica) GetShardID() identity.ShardID { return replica.shardID }
+
+// GetMachine returns the replica's state machine.
+func (replica *Replica) GetMachine() *shard.Machine { return replica.machine }
+
+// GetState returns the applied state.
+func (replica *Replica) GetState() *shard.State { return replica.state }
+
+// GetLogGroup returns the replica's part of the node's log.
+func (replica *Replica) GetLogGroup() *raftlog.Group { return replica.group }
+
+// IsLeader reports whether the replica believes that it leads.
+func (replica *Replica) IsLeader() bool { return replica.leadership != nil }
+
+// IsClosed reports whether Close was called.
+func (replica *Replica) IsClosed() bool { return replica.isClosed }
+
+// GetRoute returns the descriptor and the best known leader.
+func (replica *Replica) GetRoute() *pb.Route {
+	route := &pb.Route{Shard: replica.state.Descriptor, LeaderNodeId: uint32(replica.leaderID.GetNode()), Term: replica.hardState.Term}
+	if replica.leaderID == 0 && replica.election.successorTerm == replica.hardState.Term {
+		route.LeaderNodeId = uint32(replica.election.successor.GetNode())
+	}
+	return route
+}
+
+// GetHighestTimestamp is this voter's answer to GetTimestamp: a timestamp at or above every write
+// in its log, given that the shard's descriptor has the expected generation.
+func (replica *Replica) GetHighestTimestamp(generation uint64) (hlc.Timestamp, *pb.Error) {
+	switch actual := replica.state.Descriptor.Generation; {
+	case actual > generation:
+		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", actual, generation)
+	case actual < generation || len(replica.descriptorChangeIndexes) > 0:
+		replica.requestTimestamp(replica.highestLogTimestamp)
+		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has an unapplied descriptor change")
+	case !replica.verification.isVerified:
+		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
+	}
+	return replica.highestLogTimestamp, nil
+}
+
+// newRoutingError returns an error that tells the caller what this replica knows about its shard.
+func (replica *Replica) newRoutingError(code pb.ErrorCode, format string, arguments ...any) *pb.Error {
+	failure := pb.NewError(code, "shard %d on node %d %s", replica.shardID, replica.host.Node, fmt.Sprintf(format, arguments...))
+	failure.Routes = []*pb.Route{replica.GetRoute()}
+	return failure
+}
+
+func (replica *Replica) newNotLeaderError() *pb.Error {
+	return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "is not the leader")
+}
+
+// checkTimestamp refuses a caller's timestamp that would move the shard far into the future.
+func (replica *Replica) checkTimestamp(parameter string, timestamp hlc.Timestamp) *pb.Error {
+	if timestamp <= replica.highestLogTimestamp {
+		return nil
+	}
+	clock := replica.host.Clock
+	if limit := max(clock.GetTimestamp(), replica.highestLogTimestamp).Add(clock.GetMaxOffset()); timestamp > limit {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s %d is in the future: the limit is %d, the current time plus the maximum clock offset of %s",
+			parameter, timestamp, limit, clock.GetMaxOffset())
+	}
+	return nil
+}

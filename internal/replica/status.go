@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Status describes a replica at one moment.
+type Status struct {
+	Descriptor *pb.ShardDescriptor
+	// Leader is zero if the replica knows of none.
+	Leader                         identity.NodeID
+	Term                           uint64
+	IsLeader, IsVerified, IsIntact bool
+	// WaitReason says why the replica does not serve. It is empty if it does.
+	WaitReason                                            string
+	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
+	// Followers is set on a leader.
+	Followers []FollowerStatus
+}
+
+// FollowerStatus is a leader's view of another replica.
+type FollowerStatus struct {
+	ID                 identity.ReplicaID
+	MatchIndex         uint64
+	IsLive, IsVerified bool
+}
+
+// GetStatus returns the replica's current status.
+func (replica *Replica) GetStatus() Status {
+	status := Status{
+		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.hardState.Term,
+		IsLeader: replica.leadership != nil, IsVerified: replica.verification.isVerified, IsIntact: replica.verification.isIntact,
+		WaitReason: replica.getWaitReason(), LastIndex: replica.group.LastIndex(), CommitIndex: replica.hardState.Commit,
+		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
+	}
+	if replica.leadership != nil {
+		for _, follower := range replica.leadership.followers {
+			status.Followers = append(status.Followers, FollowerStatus{follower.id, follower.matchIndex, replica.isLive(follower.id), follower.isVerified})
+		}
+	}
+	return status
+}
+
+func (replica *Replica) getWaitReason() string {
+	verification := &replica.verification
+	switch {
+	case verification.isVerified && replica.leaderID == 0:
+		return "no leader is elected"
+	case verification.isVerified:
+		return ""
+	case verification.admission.minTerm != 0 || verification.recovery.hasWinner:
+		return "catching up after a restart"
+	}
+	var missingNodes []identity.NodeID
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if peer.IsVoter() && !replica.isLive(peer.GetReplicaID()) {
+			missingNodes = append(missingNodes, peer.GetNode())
+		}
+	}
+	return fmt.Sprintf("restarted from a disk that may be an old copy; waiting for a leader or for every voter (unreachable nodes: %v)", missingNodes)
+}

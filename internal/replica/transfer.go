@@ -1,0 +1,61 @@
+package replica
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// TransferLeadership starts to hand the leadership to the replica on node, or to the best
+// follower if node is zero. Writes wait until the transfer ends.
+func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
+	replica.processReady()
+	leadership := replica.leadership
+	if leadership == nil {
+		return replica.newNotLeaderError()
+	}
+	if node == replica.host.Node {
+		return nil
+	}
+	var target *follower
+	for _, follower := range leadership.followers {
+		if (node == 0 || follower.id.GetNode() == node) && replica.canSucceed(follower) &&
+			(target == nil || replica.isPreferred(follower.id, target.id)) {
+			target = follower
+		}
+	}
+	if target == nil {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has no verified, up-to-date voter that can lead (requested node: %d)", node)
+	}
+	replica.host.stats.LeaderTransfers++
+	leadership.transferTarget = target.id
+	leadership.nextTransferTime = replica.host.Loop.GetMonotonicTime() + transferRetryInterval
+	// A replica does not campaign before it has applied the membership changes that it knows of.
+	replica.sendHeartbeat(target.id)
+	replica.raft.TransferLeader(uint64(target.id))
+	replica.markChanged()
+	return nil
+}
+
+// canSucceed reports whether follower could take over without a long pause in writes.
+func (replica *Replica) canSucceed(follower *follower) bool {
+	role := replica.state.Descriptor.FindReplica(follower.id.GetNode()).GetRole()
+	return (role == roleVoter || role == roleIncoming) &&
+		follower.isVerified && follower.matchIndex >= replica.leadership.tickCommitIndex &&
+		replica.host.Liveness.CanLead(follower.id.GetNode())
+}
+
+// requestTransfer hands the leadership to any follower, unless an attempt was made recently.
+func (replica *Replica) requestTransfer() {
+	replica.requestTick()
+	if replica.host.Loop.GetMonotonicTime() >= replica.leadership.nextTransferTime {
+		// If no follower qualifies, the caller's next tick tries again.
+		_ = replica.TransferLeadership(0)
+	}
+}
+
+// transferIfIneligible gives up the leadership of a node that drains, or whose disk or clock is faulty.
+func (replica *Replica) transferIfIneligible() {
+	if replica.leadership != nil && !replica.host.Liveness.CanLead(replica.host.Node) {
+		replica.requestTransfer()
+	}
+}
