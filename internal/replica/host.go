@@ -88,6 +88,7 @@ type Host struct {
 	readCount int // Reads that wait.
 	runningReadCount atomic.Int64
 	isApplyPaused    bool
+	isDiskFull bool
 	recoveryDeadline time.Duration
 
 	// Method values, bound once to avoid an allocation in each cycle.
@@ -148,6 +149,9 @@ func (host *Host) SetApplyPaused(isPaused bool) {
 	}
 	host.isApplyPaused = isPaused
 }
+
+// SetDiskFull makes the shards with a replica on this node refuse puts, or accept them again.
+func (host *Host) SetDiskFull(isFull bool) { host.isDiskFull = isFull }
 
 // SendMessage sends message to the node of message.To.
 func (host *Host) SendMessage(message *Message) {

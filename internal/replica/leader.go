@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -56,6 +55,7 @@ type follower struct {
 	// isReplicating is true if its last response accepted an append.
 	isReplicating bool
 	isVerified    bool
+	isDiskFull bool
 	// needsHeartbeat is true until it responds after a change of its liveness.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
@@ -98,6 +98,9 @@ func (replica *Replica) stopLeading() {
 	if leadership.transferTarget != 0 {
 		replica.election.successor, replica.election.successorTerm = leadership.transferTarget, leadership.term+1
 	}
+	if replica.hardState.Term == leadership.term {
+		replica.broadcastMessage(Message{Kind: KindNotLeader, Term: leadership.term})
+	}
 	if leadership.isReady {
 		replica.host.Listener.OnLeadershipLost(replica)
 	}
@@ -125,6 +128,7 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 		return
 	}
 	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
+	follower.isDiskFull = message.hasFlag(flagDiskFull)
 	follower.commitIndex = max(follower.commitIndex, message.Index)
 	follower.isReplicating = response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	if follower.isReplicating && response.GetIndex() > follower.matchIndex {
@@ -187,7 +191,8 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	}
 	lastIndex, commitIndex := replica.group.LastIndex(), replica.hardState.Commit
 	for _, follower := range leadership.followers {
-		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex && follower.isVerified && !follower.needsHeartbeat
+		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex && 
+follower.isVerified && !follower.isDiskFull && !follower.needsHeartbeat
 		isLive := replica.isLive(follower.id)
 		if isLive {
 			follower.liveTime = now
@@ -238,14 +243,6 @@ func (replica *Replica) ReportSnapshot(follower identity.ReplicaID, isInstalled 
 	}
 	replica.raft.ReportSnapshot(uint64(follower), status)
 	replica.markChanged()
-}
-
-// IsWaitingForSnapshot reports whether Raft has paused follower until a snapshot is reported.
-func (replica *Replica) IsWaitingForSnapshot(follower identity.ReplicaID) (isWaiting bool) {
-	replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		isWaiting = isWaiting || (id == uint64(follower) && progress.State == tracker.StateSnapshot)
-	})
-	return isWaiting
 }
 
 // GetReplicatedIndex returns the highest applied index that no live follower still needs.

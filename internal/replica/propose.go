@@ -2,12 +2,14 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -35,6 +37,9 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 	failure := replica.checkLeader()
 	if failure == nil {
 		failure = replica.checkTimestamp("cutoff", hlc.Timestamp(request.Cutoff))
+	}
+	if failure == nil {
+		failure = replica.checkDiskSpace(request)
 	}
 	if host := replica.host; failure == nil && (host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused) {
 		host.stats.RefusedRequests++
@@ -69,6 +74,24 @@ func (replica *Replica) checkLeader() *pb.Error {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
 	return nil
+}
+
+// checkDiskSpace refuses puts while a live replica's disk is full. Deletes use the reserved space.
+func (replica *Replica) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
+	var fullNode identity.NodeID
+	if replica.host.isDiskFull {
+		fullNode = replica.host.Node
+	}
+	for _, follower := range replica.leadership.followers {
+		if follower.isDiskFull && replica.isLive(follower.id) {
+			fullNode = follower.id.GetNode()
+		}
+	}
+	if fullNode == 0 || !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) ||
+		replica.shardID == identity.DirectoryShardID {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d refuses puts: the disk of node %d is full", replica.shardID, fullNode)
 }
 
 func (replica *Replica) addProposal(added proposal, previousSize int) {

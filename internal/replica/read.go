@@ -29,8 +29,8 @@ const (
 //  4. The overlapping writes prepared at or below it are resolved.
 type read struct {
 	replica *Replica
-	// span is empty if the read ignores prepared writes.
 	span      keyspan.Span
+	ignoresPrepared bool
 	index     uint64
 	barrier   hlc.Timestamp
 	timestamp hlc.Timestamp
@@ -55,8 +55,13 @@ func (replica *Replica) Read(request *pb.Request, span keyspan.Span, timestamp h
 
 // WaitUntilReadable calls done, on the loop, once the state is final for span at timestamp. If
 // timestamp is zero, that is the highest applied timestamp during done, and the read is linearizable.
-func (replica *Replica) WaitUntilReadable(span keyspan.Span, timestamp hlc.Timestamp, done func(*pb.Error)) {
-	replica.startRead(&read{span: span, timestamp: timestamp, done: done})
+// A nil span ignores prepared writes.
+func (replica *Replica) WaitUntilReadable(span *keyspan.Span, timestamp hlc.Timestamp, done func(*pb.Error)) {
+	read := &read{ignoresPrepared: span == nil, timestamp: timestamp, done: done}
+	if span != nil {
+		read.span = *span
+	}
+	replica.startRead(read)
 }
 
 func (replica *Replica) startRead(read *read) {
@@ -93,7 +98,7 @@ func (replica *Replica) isReadable(read *read) bool {
 		return false
 	}
 	var oldestPrepared hlc.Timestamp
-	if len(state.Prepared) > 0 && !read.span.IsEmpty() {
+	if len(state.Prepared) > 0 && !read.ignoresPrepared {
 		oldestPrepared = state.GetOldestPrepared(read.span)
 	}
 	if read.timestamp == 0 {
@@ -129,8 +134,6 @@ func (replica *Replica) advanceRead(read *read) {
 		if host.readyReads = append(host.readyReads, read); len(host.readyReads) == 1 {
 			host.Loop.Defer(env.PhaseSubmit, host.submitReadsFunc)
 		}
-	case !read.span.IsEmpty() && !replica.state.Descriptor.GetKeySpan().ContainsSpan(read.span):
-		replica.failRead(read, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not contain %s", read.span))
 	default:
 		host.readCount--
 		read.done(nil)

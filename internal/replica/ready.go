@@ -129,6 +129,9 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
+	if replica.host.isDiskFull {
+		flags |= flagDiskFull
+	}
 	return flags
 }
 

@@ -1,0 +1,35 @@
+package store
+
+// Budgets are the limits that all replicas of a node share.
+type Budgets struct {
+	BlockCacheBytes int64
+	// WriteBufferBytes bounds the write buffers, including those being flushed.
+	WriteBufferBytes int64
+	EntryCacheBytes  int64
+	// ProposalBytes bounds the writes that this node has accepted and not yet applied.
+	ProposalBytes int64
+	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
+	LogBytes     int64
+	SegmentBytes int64
+	// CompactionCount is how many compactions may run at once.
+	CompactionCount int
+	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
+	SnapshotBytesPerSecond int64
+}
+
+// DivideMemory returns the budgets of a node whose heap may use memoryBytes. Half is left for
+// requests, messages and garbage. The write buffers and the log have an upper bound, because a
+// restart replays them.
+func DivideMemory(memoryBytes int64) Budgets {
+	writeBufferBytes := min(memoryBytes/4, 1<<30)
+	return Budgets{
+		BlockCacheBytes:        memoryBytes*9/20 - writeBufferBytes,
+		WriteBufferBytes:       writeBufferBytes,
+		EntryCacheBytes:        min(memoryBytes/16, 256<<20),
+		ProposalBytes:          min(memoryBytes/32, 32<<20),
+		LogBytes:               writeBufferBytes * 3 / 2,
+		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
+		CompactionCount:        2,
+		SnapshotBytesPerSecond: 64 << 20,
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The time between the end of the history and the erasure deadline is divided into eight equal
+// units of slack. For a version that was deleted at time 0:
+//
+//	0        History   +1                 +5       +6       +7      ErasureDeadline
+//	|-----------|-------|------------------|--------|--------|--------|
+//	 readable    GC threshold passes        shards start      compaction and
+//	                                        to rewrite it     reporting finish
+
+func (store *Store) getErasureSlack() time.Duration {
+	return (store.options.ErasureDeadline - store.options.History) / 8
+}
+
+// getErasureTarget returns the watermark that every file of the node should have reached by now.
+func (store *Store) getErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
+	return physicalTime.Add(2*store.getErasureSlack() - store.options.ErasureDeadline)
+}
+
+// getShardErasureTarget is ahead of the node's target by up to one unit of slack, so that shards,
+// and the replicas of one shard, rewrite their tables at different times.
+func (store *Store) getShardErasureTarget(id identity.ShardID, physicalTime hlc.Timestamp) hlc.Timestamp {
+	const stepCount = 64
+	step := (uint64(id)*37 + uint64(store.options.NodeID)*13) % stepCount
+	return store.getErasureTarget(physicalTime).Add(store.getErasureSlack() / stepCount * time.Duration(step))
+}
+
+// advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
+func (store *Store) advanceErasure(local *localShard, physicalTime hlc.Timestamp) {
+	target := store.getShardErasureTarget(local.id, physicalTime)
+	if local.replica.GetMachine().GetTree().GetErasedThrough() >= target {
+		return
+	}
+	published, applied := local.replica.GetCheckpointState().GCThreshold, local.replica.GetState().GCThreshold
+	if published < applied {
+		local.replica.RequestCheckpoint()
+	} else {
+		local.needsCompaction = true
+	}
+}
+
+// proposeMaintenance makes a leader advance its shard's GC threshold and cluster version.
+func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Timestamp, now time.Duration) {
+	leader, state := local.replica, local.replica.GetState()
+	ignoreResult := func(shard.Result) {}
+	if version := store.maintenance.clusterVersion; state.ClusterVersion < version {
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, ignoreResult)
+	}
+	interval := min(store.getErasureSlack(), max(store.options.History/8, sweepInterval))
+	threshold := physicalTime.Add(-store.options.History)
+	if hold := store.maintenance.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
+		threshold = min(threshold, hold)
+	}
+	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold {
+		local.nextGCTime = now + min(interval, time.Minute)/2
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, ignoreResult)
+	}
+}
+
+// SetGCHold keeps the shards that this node leads readable at timestamp. Zero releases the hold.
+func (store *Store) SetGCHold(timestamp hlc.Timestamp) { store.maintenance.gcHold = timestamp }
+
+// SetClusterVersion makes the shards that this node leads enable the apply behavior of version.
+func (store *Store) SetClusterVersion(version uint32) { store.maintenance.clusterVersion = version }
+
+// GetErasedThrough returns the node's watermark: none of its files holds a version that is deleted
+// or overwritten at that timestamp. It is MaxTimestamp if the node holds no data.
+func (store *Store) GetErasedThrough() hlc.Timestamp {
+	// A logged version can only be deleted at a later timestamp than its entry's.
+	watermark := min(store.engine.GetErasedThrough(), store.log.GetLowestTimestamp())
+	for _, snapshot := range store.incoming {
+		watermark = min(watermark, snapshot.erasedThrough)
+	}
+	return watermark
+}
+
+func (store *Store) sampleErasedThrough() {
+	store.maintenance.lowestErasedThrough = min(store.maintenance.lowestErasedThrough, store.GetErasedThrough())
+}
+
+// TakeErasedThrough returns the lowest watermark since the previous call, or zero on the first.
+func (store *Store) TakeErasedThrough() hlc.Timestamp {
+	current := store.GetErasedThrough()
+	lowest := min(store.maintenance.lowestErasedThrough, current)
+	store.maintenance.lowestErasedThrough = current
+	return lowest
+}

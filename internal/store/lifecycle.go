@@ -1,0 +1,181 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+const (
+	// childCampaignDelay leaves the first election of a split's child to the parent's leader.
+	childCampaignDelay = 300 * time.Millisecond
+	maxEarlyVoteCount  = 1024
+)
+
+// openReplica reserves the machine's span and opens its replica, which is not yet started.
+func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
+	opened, err := replica.Open(store.host, machine)
+	if err != nil {
+		return nil, err
+	}
+	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
+	local.replica, local.corruption, local.needsCompaction = opened, nil, true
+	return local, nil
+}
+
+func (store *Store) startReplica(local *localShard, verification replica.Verification, campaignDelay time.Duration) {
+	started := local.replica
+	started.Start(verification, campaignDelay)
+	listener{store}.OnRouteChanged(started)
+}
+
+// startChildren starts the shards that parent has split off.
+func (store *Store) startChildren(parent *replica.Replica, children []*shard.Machine) {
+	parentShard := store.shardsByID[parent.GetShardID()]
+	parentShard.span, parentShard.load = parent.GetMachine().GetState().Descriptor.GetKeySpan(), loadSamples{requestCount: parentShard.load.requestCount}
+	parentShard.needsCompaction = true
+	for _, machine := range children {
+		local, err := store.openReplica(machine)
+		if err != nil {
+			store.fail(err)
+			return
+		}
+		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
+		if store.forgottenShards[local.id] {
+			verification = replica.Verification{}
+		}
+		if !parent.IsLeader() {
+			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
+		}
+		store.startReplica(local, verification, campaignDelay)
+		if vote, isFound := store.earlyVotes[local.id]; isFound {
+			delete(store.earlyVotes, local.id)
+			store.deliverMessage(&vote)
+		}
+	}
+}
+
+// stopReplica closes the shard's replica, if it has one, and then calls done. The shard stays
+// busy until the caller clears the flag.
+func (store *Store) stopReplica(local *localShard, done func()) {
+	stopped := local.replica
+	local.replica, local.isBusy = nil, true
+	if stopped == nil {
+		done()
+		return
+	}
+	stopped.Close(func() {
+		stopped.GetMachine().GetTree().Close()
+		done()
+	})
+}
+
+// discardReplica stops the shard's replica and drops its log records.
+func (store *Store) discardReplica(local *localShard, done func()) {
+	discarded := local.replica
+	store.stopReplica(local, func() {
+		if discarded != nil {
+			discarded.GetLogGroup().Remove()
+		}
+		done()
+	})
+}
+
+// removeShard erases a replica that its shard no longer has.
+func (store *Store) removeShard(local *localShard) {
+	if local.isBusy {
+		return
+	}
+	store.options.Logger.Debug("removing replica", "shard", local.id)
+	store.discardReplica(local, func() {
+		store.runTask(env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
+			if err != nil {
+				store.fail(fmt.Errorf("remove shard %d: %w", local.id, err))
+				return
+			}
+			store.stats.RemovedReplicas++
+			store.releaseShard(local)
+		})
+	})
+}
+
+// ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
+func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
+	local := store.shardsByID[descriptor.GetShardID()]
+	if local != nil && local.replicaID.GetSequence() < descriptor.NextReplicaSequence &&
+		descriptor.FindReplica(store.options.NodeID).GetReplicaID() != local.replicaID {
+		store.removeShard(local)
+	}
+}
+
+// handleStorageError takes a corrupt replica out of service. Its tables stay until a snapshot
+// replaces them. Any other error stops the node.
+func (store *Store) handleStorageError(failed *replica.Replica, err error) {
+	if failed.IsClosed() {
+		return
+	}
+	if !errors.Is(err, lsm.ErrCorruption) {
+		store.fail(fmt.Errorf("shard %d: %w", failed.GetShardID(), err))
+		return
+	}
+	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", failed.GetShardID(), "error", err)
+	store.stats.CorruptReplicas++
+	local := store.shardsByID[failed.GetShardID()]
+	local.corruption = err
+	store.discardReplica(local, func() { local.isBusy = false })
+}
+
+// ReportStorageError reports an error from a read of machine that the caller ran itself.
+func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
+	if local := store.shardsByID[machine.GetState().Descriptor.GetShardID()]; local != nil && local.replica != nil && local.replica.GetMachine() == machine {
+		store.handleStorageError(local.replica, err)
+	}
+}
+
+func (store *Store) handleMessage(from identity.NodeID, payload []byte) {
+	message, err := replica.DecodeMessage(payload)
+	if err != nil || message.From.GetNode() != from {
+		store.options.Logger.Error("dropped an invalid replica message", "from", from, "error", err)
+		return
+	}
+	store.deliverMessage(&message)
+}
+
+func (store *Store) deliverMessage(message *replica.Message) {
+	local := store.shardsByID[message.Shard]
+	switch {
+	case local == nil:
+		if message.Raft.GetType() == raftpb.MsgPreVote {
+			if len(store.earlyVotes) >= maxEarlyVoteCount {
+				clear(store.earlyVotes)
+			}
+			store.earlyVotes[message.Shard] = *message
+		}
+	case local.replica != nil && local.replicaID == message.To:
+		local.replica.HandleMessage(message)
+		return
+	case local.isBusy:
+		return
+	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
+		store.removeShard(local)
+	}
+	if message.Kind != replica.KindMissing && message.Kind != replica.KindRemoved {
+		store.host.SendMessage(&replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From})
+	}
+}
+
+func (store *Store) handlePeerEvent(node identity.NodeID, event liveness.Event) {
+	for local := range store.listReplicas() {
+		local.replica.HandlePeerEvent(node, event)
+	}
+}

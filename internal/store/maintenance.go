@@ -1,0 +1,205 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+const (
+	// maintenanceInterval is the period at which the budgets are enforced.
+	maintenanceInterval = 100 * time.Millisecond
+	// sweepInterval is the period of the work that visits every replica.
+	sweepInterval = 500 * time.Millisecond
+	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
+	leaderQuerySweepCount = 40
+	maxCheckpointCount    = 8
+	// maxDiskReserveBytes is the free space below which puts are refused. The reserve is for deletes,
+	// flushes and compactions. On a small disk it is a tenth of the capacity.
+	maxDiskReserveBytes = 6 << 30
+)
+
+type maintenanceState struct {
+	nextSweepTime   time.Duration
+	sweepCount      uint64
+	compactionCount int
+	isReclaiming    bool
+	isDiskFull      bool
+	diskUsage       env.DiskUsage
+
+	gcHold         hlc.Timestamp
+	clusterVersion uint32
+	// lowestErasedThrough is the lowest watermark since TakeErasedThrough last ran.
+	lowestErasedThrough hlc.Timestamp
+}
+
+func (store *Store) runMaintenance() {
+	store.options.Loop.Schedule(maintenanceInterval, store.runMaintenance)
+	if now := store.options.Loop.GetMonotonicTime(); now >= store.maintenance.nextSweepTime {
+		store.maintenance.nextSweepTime = now + sweepInterval
+		store.sweepReplicas(now)
+	}
+	store.enforceBudgets()
+}
+
+func (store *Store) sweepReplicas(now time.Duration) {
+	store.maintenance.sweepCount++
+	store.sampleErasedThrough()
+	physicalTime := store.options.Clock.GetPhysicalTime()
+	for local := range store.listReplicas() {
+		store.advanceErasure(local, physicalTime)
+		if local.replica.IsLeader() {
+			store.proposeMaintenance(local, physicalTime, now)
+		} else if (uint64(local.id)+store.maintenance.sweepCount)%leaderQuerySweepCount == 0 {
+			local.replica.QueryLeader()
+		}
+	}
+	store.startSnapshots()
+	store.reclaimFiles(physicalTime)
+}
+
+// enforceBudgets starts the checkpoints, truncations and compactions that are due.
+func (store *Store) enforceBudgets() {
+	budget := store.options.Budgets.WriteBufferBytes
+	bufferBytes := store.engine.GetStats().BufferBytes
+	store.host.SetApplyPaused(bufferBytes > budget*5/4)
+	if excessBytes := bufferBytes - budget*3/4; excessBytes > 0 {
+		store.flushLargestBuffers(excessBytes)
+	}
+	store.truncateLog()
+	store.startCompactions()
+}
+
+// flushLargestBuffers checkpoints the replicas with the largest write buffers, until the checkpoints
+// in flight release excessBytes.
+func (store *Store) flushLargestBuffers(excessBytes int64) {
+	type candidate struct {
+		local       *localShard
+		bufferBytes int64
+	}
+	var candidates []candidate
+	runningCount := 0
+	for local := range store.listReplicas() {
+		bufferBytes := local.replica.GetMachine().GetTree().GetStats().BufferBytes
+		if local.replica.IsCheckpointing() {
+			excessBytes -= bufferBytes
+			runningCount++
+		} else if bufferBytes > 0 {
+			candidates = append(candidates, candidate{local, bufferBytes})
+		}
+	}
+	slices.SortStableFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.bufferBytes, left.bufferBytes) })
+	for _, candidate := range candidates {
+		if excessBytes <= 0 || runningCount >= maxCheckpointCount {
+			return
+		}
+		candidate.local.replica.RequestCheckpoint()
+		excessBytes -= candidate.bufferBytes
+		runningCount++
+	}
+}
+
+// truncateLog releases the oldest segment while the log is too large, or too old for the erasure
+// deadline. The log is kept that long so that a follower rarely needs a snapshot.
+func (store *Store) truncateLog() {
+	limit, logBytes := store.options.Budgets.LogBytes, store.log.GetBytes()
+	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.log.GetLowestTimestamp()
+	target := store.getErasureTarget(physicalTime)
+	isOld := lowestTimestamp < target.Add(store.getErasureSlack()) || (len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
+	if logBytes <= limit && !isOld {
+		return
+	}
+	if isOld {
+		store.log.Rotate()
+	}
+	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
+	for _, pin := range store.log.GetPinningGroups() {
+		pinning, _ := store.findReplica(pin.Key.ShardID)
+		switch {
+		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
+		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
+			if pinning.GetState().AppliedIndex >= pin.LastIndex {
+				pinning.RequestCheckpoint()
+			}
+		case !waitsForFollowers || pinning.GetReplicatedIndex() >= pin.LastIndex:
+			pinning.GetLogGroup().Truncate(pin.LastIndex)
+		}
+	}
+}
+
+// startCompactions runs the most urgent compactions, up to the budget.
+func (store *Store) startCompactions() {
+	physicalTime := store.options.Clock.GetPhysicalTime()
+	for store.maintenance.compactionCount < store.options.Budgets.CompactionCount {
+		var best *lsm.Compaction
+		var bestShard *localShard
+		for local := range store.listReplicas() {
+			if !local.needsCompaction || local.isCompacting {
+				continue
+			}
+			plan := local.replica.GetMachine().GetTree().PlanCompaction(lsm.PlanOptions{EraseThrough: store.getShardErasureTarget(local.id, physicalTime)})
+			if local.needsCompaction = plan != nil; plan != nil && (best == nil || plan.Priority > best.Priority) {
+				best, bestShard = plan, local
+			}
+		}
+		if best == nil {
+			return
+		}
+		store.runCompaction(bestShard, best)
+	}
+}
+
+func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction) {
+	compacted := local.replica
+	local.isCompacting = true
+	store.maintenance.compactionCount++
+	store.runTask(env.TaskBackground, compaction.Run, func(err error) {
+		store.maintenance.compactionCount--
+		switch {
+		case errors.Is(err, syscall.ENOSPC):
+			store.options.Loop.Schedule(sweepInterval, func() { local.isCompacting = false })
+			return
+		case err != nil:
+			store.handleStorageError(compacted, err)
+		}
+		local.isCompacting = false
+		store.startCompactions()
+	})
+}
+
+// reclaimFiles unlinks obsolete files and measures the free space.
+func (store *Store) reclaimFiles(physicalTime hlc.Timestamp) {
+	if store.maintenance.isReclaiming {
+		return
+	}
+	store.maintenance.isReclaiming = true
+	target := store.getErasureTarget(physicalTime)
+	if len(store.shardsByID) == 0 {
+		target = hlc.MaxTimestamp
+	}
+	var usage env.DiskUsage
+	store.runTask(env.TaskFlush, func() (err error) {
+		if err = store.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
+			usage, err = store.options.FS.GetDiskUsage(store.options.DataDirectory)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			store.fail(fmt.Errorf("reclaim disk space: %w", err))
+			return
+		}
+		isFull := usage.AvailableBytes < min(usage.TotalBytes/10, maxDiskReserveBytes)
+		if isFull && !store.maintenance.isDiskFull {
+			store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
+		}
+		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
+		store.host.SetDiskFull(isFull)
+	})
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// Observer receives events of the local replicas, the directory's included. Nil fields are skipped.
+type Observer struct {
+	// OnRoute reports a replica's new leader or descriptor.
+	OnRoute func(*pb.Route)
+	// OnLeaderState runs when a replica becomes a ready leader, and after each of its applies while
+	// it has pending writes, prepared writes or receipts, or has just ceased to.
+	OnLeaderState func(identity.ShardID, *shard.State)
+	// OnLeadershipLost follows OnLeaderState when the replica stops leading.
+	OnLeadershipLost func(identity.ShardID)
+	// OnPendingWrite takes over the response to a logged write that crosses shards. Exactly one
+	// observer sets it.
+	OnPendingWrite func(identity.ShardID, *pb.WriteRequest, Responder)
+}
+
+// Subscribe adds an observer, before the loop runs.
+func (store *Store) Subscribe(observer Observer) {
+	store.observers = append(store.observers, observer)
+}
+
+// listener implements replica.Listener.
+type listener struct{ *Store }
+
+func (store listener) OnRouteChanged(changed *replica.Replica) {
+	route := changed.GetRoute()
+	for _, observer := range store.observers {
+		if observer.OnRoute != nil {
+			observer.OnRoute(route)
+		}
+	}
+}
+
+func (store listener) OnLeaderState(leader *replica.Replica) {
+	for _, observer := range store.observers {
+		if observer.OnLeaderState != nil && leader.IsLeader() {
+			observer.OnLeaderState(leader.GetShardID(), leader.GetState())
+		}
+	}
+}
+
+func (store listener) OnLeadershipLost(follower *replica.Replica) {
+	for _, observer := range store.observers {
+		if observer.OnLeadershipLost != nil {
+			observer.OnLeadershipLost(follower.GetShardID())
+		}
+	}
+}
+
+func (store listener) OnPendingWrite(home *replica.Replica, request *pb.WriteRequest, respond Responder) {
+	for _, observer := range store.observers {
+		if observer.OnPendingWrite != nil {
+			observer.OnPendingWrite(home.GetShardID(), request, respond)
+		}
+	}
+}
+
+func (store listener) OnDescriptorApplied(changed *replica.Replica, children []*shard.Machine) {
+	if len(children) > 0 {
+		store.startChildren(changed, children)
+	}
+	if !changed.IsClosed() {
+		store.OnRouteChanged(changed)
+	}
+}
+
+func (store listener) OnSnapshotNeeded(leader *replica.Replica, follower identity.ReplicaID) {
+	store.queueSnapshot(leader, follower)
+}
+
+func (store listener) OnCheckpointFinished(finished *replica.Replica) {
+	store.shardsByID[finished.GetShardID()].needsCompaction = true
+	store.startSnapshots()
+	store.enforceBudgets()
+}
+
+func (store listener) OnRemoved(removed *replica.Replica) {
+	store.removeShard(store.shardsByID[removed.GetShardID()])
+}
+
+func (store listener) OnStorageError(failed *replica.Replica, err error) {
+	store.handleStorageError(failed, err)
+}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// Serve makes one attempt of a validated write, get or scan on the local replica that holds its
+// key. A read with a timestamp uses any replica; the others need the leader. respond runs on the
+// loop for a write, and on any goroutine for a read.
+func (store *Store) Serve(request *pb.Request, respond Responder) {
+	key := getRoutingKey(request)
+	local := store.findShard(key)
+	if local == nil {
+		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica for the key", store.options.NodeID)})
+		return
+	}
+	local.load.recordRequest(key)
+	store.serveOnShard(local.id, local, request, respond)
+}
+
+// ServeDirectory is Serve for the directory shard's key space.
+func (store *Store) ServeDirectory(request *pb.Request, respond Responder) {
+	store.serveOnShard(identity.DirectoryShardID, store.shardsByID[identity.DirectoryShardID], request, respond)
+}
+
+func getRoutingKey(request *pb.Request) []byte {
+	switch {
+	case request.Write != nil:
+		return request.Write.GetHomeKey()
+	case request.Get != nil:
+		return request.Get.Key
+	default:
+		return request.Scan.GetSpan().GetStart()
+	}
+}
+
+func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, respond Responder) {
+	target, failure := store.getReplica(id, local)
+	switch {
+	case failure != nil:
+	case request.Write != nil:
+		target.Write(request.Write, respond)
+	case request.Get != nil:
+		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respond)
+	case request.Scan == nil:
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a direct request must be a write, a get or a scan")
+	case local.span.ContainsSpan(request.Scan.Span.GetKeySpan()):
+		target.Read(request, request.Scan.Span.GetKeySpan(), hlc.Timestamp(request.Scan.ReadTimestamp), respond)
+	default:
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the scan extends past the end of shard %d", id)
+		failure.Routes = []*pb.Route{target.GetRoute()}
+	}
+	if failure != nil {
+		respond(&pb.Response{Error: failure})
+	}
+}
+
+// getReplica returns the running replica of local, which may be nil.
+func (store *Store) getReplica(id identity.ShardID, local *localShard) (*replica.Replica, *pb.Error) {
+	switch {
+	case local == nil:
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica of shard %d", store.options.NodeID, id)
+	case local.replica == nil:
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the replica of shard %d on node %d is being rebuilt or removed", id, store.options.NodeID)
+	}
+	return local.replica, nil
+}
+
+func (store *Store) findReplica(id identity.ShardID) (*replica.Replica, *pb.Error) {
+	return store.getReplica(id, store.shardsByID[id])
+}
+
+// Propose logs a command that does not change the descriptor, on a shard that this node leads.
+func (store *Store) Propose(id identity.ShardID, command *shardpb.Command, done func(shard.Result)) {
+	if target, failure := store.findReplica(id); failure != nil {
+		done(shard.Result{Error: failure})
+	} else {
+		target.Propose(command, done)
+	}
+}
+
+// ReadState reads the state of a shard that this node leads, linearizably. If span is not nil, it
+// first waits for the writes that are prepared in the shard's part of it; the state's
+// HighestTimestamp is then the timestamp of a latest read. The caller checks the state's descriptor.
+func (store *Store) ReadState(id identity.ShardID, span *keyspan.Span, done func(*shard.State, *pb.Error)) {
+	target, failure := store.findReplica(id)
+	if failure != nil {
+		done(nil, failure)
+		return
+	}
+	target.WaitUntilReadable(span, 0, func(failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			done(target.GetState(), nil)
+		}
+	})
+}
+
+// WaitForTimestamp waits until the local replica's state is final for span at readTimestamp. The
+// caller may then read the machine at that timestamp, on the executor.
+func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, readTimestamp hlc.Timestamp, done func(*shard.Machine, *pb.Error)) {
+	target, failure := store.findReplica(id)
+	if failure != nil {
+		done(nil, failure)
+		return
+	}
+	target.WaitUntilReadable(&span, readTimestamp, func(failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			done(target.GetMachine(), nil)
+		}
+	})
+}
+
+// GetHighestTimestamp is one voter's answer to GetTimestamp.
+func (store *Store) GetHighestTimestamp(id identity.ShardID, generation uint64) (hlc.Timestamp, *pb.Error) {
+	target, failure := store.findReplica(id)
+	if failure != nil {
+		return 0, failure
+	}
+	return target.GetHighestTimestamp(generation)
+}
+
+// FindShard returns the data shard whose local replica contains key.
+func (store *Store) FindShard(key []byte) (identity.ShardID, bool) {
+	if local := store.findShard(key); local != nil && local.replica != nil {
+		return local.id, true
+	}
+	return 0, false
+}
+
+// GetRoute returns what the local replica knows about its shard, or nil if there is none.
+func (store *Store) GetRoute(id identity.ShardID) *pb.Route {
+	if target, _ := store.findReplica(id); target != nil {
+		return target.GetRoute()
+	}
+	return nil
+}
+
+// Split moves [keys[i], keys[i+1]) of a shard that this node leads to the new shard shardIDs[i].
+func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identity.ShardID, done func(*pb.Error)) {
+	if target, failure := store.findReplica(id); failure != nil {
+		done(failure)
+	} else {
+		target.Split(keys, shardIDs, done)
+	}
+}
+
+// AddReplica adds a learner on node to a shard that this node leads, and then calls done. The
+// shard's leader completes the move: the learner becomes a voter, and replaces, if not zero, leaves.
+func (store *Store) AddReplica(id identity.ShardID, generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
+	if target, failure := store.findReplica(id); failure != nil {
+		done(failure)
+	} else {
+		target.AddReplica(generation, node, replaces, done)
+	}
+}
+
+// TransferLeader starts to hand a shard's leadership to node, or to any follower if node is zero.
+func (store *Store) TransferLeader(id identity.ShardID, node identity.NodeID) *pb.Error {
+	target, failure := store.findReplica(id)
+	if failure != nil {
+		return failure
+	}
+	return target.TransferLeadership(node)
+}
+
+// AllowRecovery lets recovery elections proceed without unreachable voters for the given duration.
+// Writes that only those voters hold are lost.
+func (store *Store) AllowRecovery(duration time.Duration) { store.host.AllowRecovery(duration) }

@@ -1,0 +1,183 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/storepb"
+)
+
+// incomingSnapshot is a checkpoint that is being received. A snapshot holds only committed state,
+// so it is accepted from any peer and in any term.
+type incomingSnapshot struct {
+	transferID, nextSequence uint64
+	sender                   identity.NodeID
+	senderBoot               identity.BootID
+	spec                     lsm.TreeSpec
+	state                    *shard.State
+	erasedThrough            hlc.Timestamp
+	writer                   *lsm.SnapshotWriter
+	// timeout is nil while a task uses the writer.
+	timeout env.Timer
+}
+
+func makeRefusal(format string, arguments ...any) *storepb.SnapshotReply {
+	return &storepb.SnapshotReply{Refusal: fmt.Sprintf(format, arguments...)}
+}
+
+func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.SnapshotChunk, respond func(*storepb.SnapshotReply)) {
+	snapshot := store.incoming[identity.ShardID(chunk.ShardId)]
+	if snapshot != nil && snapshot.transferID == chunk.TransferId && chunk.Sequence < snapshot.nextSequence {
+		return // A duplicate. The original gets the reply.
+	}
+	if chunk.Sequence == 0 {
+		var reply *storepb.SnapshotReply
+		if snapshot, reply = store.beginSnapshot(from, chunk); reply != nil {
+			respond(reply)
+			return
+		}
+	} else if snapshot == nil || snapshot.transferID != chunk.TransferId || snapshot.timeout == nil {
+		respond(makeRefusal("transfer %d is not in progress", chunk.TransferId))
+		return
+	} else {
+		snapshot.timeout.Cancel()
+	}
+	snapshot.timeout = nil
+	snapshot.nextSequence++
+	store.runTask(env.TaskFlush, func() error { return snapshot.writer.WriteChunk(chunk.Data) }, func(err error) {
+		switch {
+		case err != nil:
+			store.abortSnapshot(snapshot)
+			respond(makeRefusal("write the snapshot: %v", err))
+		case chunk.IsLast:
+			store.installSnapshot(snapshot, respond)
+		default:
+			snapshot.timeout = store.options.Loop.Schedule(snapshotChunkTimeout, func() { store.abortSnapshot(snapshot) })
+			respond(&storepb.SnapshotReply{})
+		}
+	})
+}
+
+// beginSnapshot returns either a new transfer or the reply that ends it.
+func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotChunk) (*incomingSnapshot, *storepb.SnapshotReply) {
+	id := identity.ShardID(chunk.ShardId)
+	if previous := store.incoming[id]; previous != nil {
+		isAbandoned := previous.sender == from || !store.options.Liveness.IsLive(previous.sender) ||
+			store.options.Transport.GetBootID(previous.sender) != previous.senderBoot
+		if previous.timeout == nil || !isAbandoned {
+			return nil, makeRefusal("a snapshot from node %d is in progress", previous.sender)
+		}
+		previous.timeout.Cancel()
+		store.abortSnapshot(previous)
+	}
+	state, err := shard.ReadCheckpointState(chunk.Metadata)
+	if err != nil {
+		return nil, makeRefusal("%v", err)
+	}
+	member := state.Descriptor.FindReplica(store.options.NodeID)
+	if member == nil || state.Descriptor.GetShardID() != id {
+		return nil, makeRefusal("the snapshot has no replica of shard %d on node %d", id, store.options.NodeID)
+	}
+	snapshot := &incomingSnapshot{
+		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from),
+		state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough),
+		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan(), Metadata: chunk.Metadata},
+	}
+	if reply := store.checkSnapshot(snapshot); reply != nil {
+		return nil, reply
+	}
+	snapshot.writer = store.engine.NewSnapshotWriter(snapshot.spec)
+	store.incoming[id] = snapshot
+	store.sampleErasedThrough()
+	return snapshot, nil
+}
+
+// checkSnapshot returns a reply if the snapshot must not be installed.
+func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
+	store.ObserveDescriptor(snapshot.state.Descriptor)
+	// The other replica has yet to apply a split, or to learn of its removal.
+	if other := store.findOverlap(snapshot.state.Descriptor); other != nil {
+		if other.replica != nil {
+			other.replica.QueryLeader()
+		}
+		return makeRefusal("the span overlaps the replica of shard %d", other.id)
+	}
+	local := store.shardsByID[snapshot.spec.ShardID]
+	switch {
+	case store.maintenance.isDiskFull && local == nil:
+		return makeRefusal("the disk is full")
+	case local == nil:
+	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
+		return makeRefusal("the node holds another replica of the shard")
+	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
+	case local.replica != nil && local.replica.GetStatus().CommitIndex >= snapshot.state.AppliedIndex:
+		return &storepb.SnapshotReply{IsComplete: true}
+	}
+	return nil
+}
+
+func (store *Store) abortSnapshot(snapshot *incomingSnapshot) {
+	delete(store.incoming, snapshot.spec.ShardID)
+	store.options.Executor.Submit(env.TaskFlush, snapshot.writer.Abort)
+}
+
+// installSnapshot replaces the shard's checkpoint and reopens its replica as a restart would,
+// except that an uninterrupted replica keeps its verification.
+func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*storepb.SnapshotReply)) {
+	if reply := store.checkSnapshot(snapshot); reply != nil {
+		store.abortSnapshot(snapshot)
+		respond(reply)
+		return
+	}
+	local := store.shardsByID[snapshot.spec.ShardID]
+	if local == nil {
+		local = store.reserveShard(snapshot.spec.ShardID, snapshot.spec.ReplicaID, snapshot.spec.Span)
+	}
+	previous := local.replica
+	store.stopReplica(local, func() {
+		var machine *shard.Machine
+		store.runTask(env.TaskFlush, func() error {
+			tree, err := snapshot.writer.Install()
+			if err == nil {
+				machine, err = shard.Open(tree, snapshot.spec.Metadata)
+			}
+			return err
+		}, func(err error) {
+			delete(store.incoming, local.id)
+			local.isBusy = false
+			if err == nil {
+				_, err = store.openReplica(machine)
+			}
+			if err != nil {
+				store.handleInstallError(local, previous, err)
+				respond(makeRefusal("install the snapshot: %v", err))
+				return
+			}
+			var verification replica.Verification
+			if previous != nil {
+				verification = previous.GetVerification()
+			}
+			store.stats.InstalledSnapshots++
+			store.startReplica(local, verification, childCampaignDelay)
+			respond(&storepb.SnapshotReply{IsComplete: true})
+		})
+	})
+}
+
+// handleInstallError leaves the shard waiting for another snapshot, if that can succeed.
+func (store *Store) handleInstallError(local *localShard, previous *replica.Replica, err error) {
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, lsm.ErrCorruption) {
+		store.fail(fmt.Errorf("install a snapshot of shard %d: %w", local.id, err))
+	}
+	local.corruption = err
+	if previous != nil {
+		previous.GetLogGroup().Remove()
+	}
+}

@@ -1,0 +1,141 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store/storepb"
+)
+
+const (
+	maxRunningSnapshotCount = 8
+	snapshotChunkBytes      = 256 << 10
+	snapshotChunkTimeout    = 10 * time.Second
+	// snapshotRetryDelay separates the attempts for one follower.
+	snapshotRetryDelay = 200 * time.Millisecond
+)
+
+var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128)
+
+// outgoingSnapshots are the snapshots that this node's leaders owe to their followers.
+type outgoingSnapshots struct {
+	transfers    []*outgoingSnapshot
+	runningCount int
+	// nextSendTime is when the rate limit permits another chunk.
+	nextSendTime time.Duration
+}
+
+type outgoingSnapshot struct {
+	leader    *replica.Replica
+	follower  identity.ReplicaID
+	isStarted bool
+	reader    *lsm.SnapshotReader
+	// chunk is the next one to send, without its data.
+	chunk *storepb.SnapshotChunk
+}
+
+func (store *Store) queueSnapshot(leader *replica.Replica, follower identity.ReplicaID) {
+	outgoing := &store.outgoing
+	if !slices.ContainsFunc(outgoing.transfers, func(other *outgoingSnapshot) bool { return other.leader == leader && other.follower == follower }) {
+		outgoing.transfers = append(outgoing.transfers, &outgoingSnapshot{leader: leader, follower: follower})
+		store.options.Loop.Defer(env.PhaseSubmit, store.startSnapshots)
+	}
+}
+
+// isSnapshotNeeded reports whether the follower can still use the snapshot.
+func (store *Store) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
+	node := transfer.follower.GetNode()
+	return transfer.leader.IsLeader() && store.options.Liveness.IsLive(node) &&
+		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
+}
+
+// startSnapshots starts the queued transfers whose checkpoint has the current descriptor.
+func (store *Store) startSnapshots() {
+	outgoing := &store.outgoing
+	for _, transfer := range outgoing.transfers {
+		leader := transfer.leader
+		switch {
+		case transfer.isStarted:
+		case !store.isSnapshotNeeded(transfer):
+			transfer.isStarted = true
+			store.retireSnapshot(transfer, false)
+		case leader.GetCheckpointState().Descriptor.Generation != leader.GetState().Descriptor.Generation:
+			leader.RequestCheckpoint()
+		case outgoing.runningCount < maxRunningSnapshotCount:
+			outgoing.runningCount++
+			tree := leader.GetMachine().GetTree()
+			erasedThrough := tree.GetErasedThrough()
+			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
+			transfer.chunk = &storepb.SnapshotChunk{ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(),
+				Metadata: transfer.reader.GetMetadata(), ErasedThrough: uint64(erasedThrough)}
+			store.readSnapshotChunk(transfer)
+		}
+	}
+}
+
+func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
+	chunk := transfer.chunk
+	transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
+	store.runTask(env.TaskFlush, func() (err error) {
+		chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes)
+		return err
+	}, func(err error) {
+		if err != nil {
+			store.finishSnapshot(transfer, err)
+			store.handleStorageError(transfer.leader, err)
+			return
+		}
+		outgoing, now := &store.outgoing, store.options.Loop.GetMonotonicTime()
+		sendTime := max(outgoing.nextSendTime, now)
+		outgoing.nextSendTime = sendTime + time.Duration(int64(len(chunk.Data))*int64(time.Second)/store.options.Budgets.SnapshotBytesPerSecond)
+		store.options.Loop.Schedule(sendTime-now, func() { store.sendSnapshotChunk(transfer, chunk) })
+	})
+}
+
+func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk) {
+	store.stats.SentSnapshotBytes += uint64(len(chunk.Data))
+	snapshotMethod.Call(store.options.Endpoint, transfer.follower.GetNode(), chunk, snapshotChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
+		switch {
+		case err != nil:
+			store.finishSnapshot(transfer, err)
+		case reply.IsComplete:
+			store.stats.SentSnapshots++
+			store.finishSnapshot(transfer, nil)
+		case reply.Refusal != "" || chunk.IsLast:
+			store.finishSnapshot(transfer, errors.New(reply.Refusal))
+		// A committed snapshot is useful whoever leads, so only the sender's removal ends it early.
+		case transfer.leader.IsClosed():
+			store.finishSnapshot(transfer, errors.New("the sending replica was closed"))
+		default:
+			store.readSnapshotChunk(transfer)
+		}
+	})
+}
+
+func (store *Store) finishSnapshot(transfer *outgoingSnapshot, err error) {
+	if err != nil {
+		store.options.Logger.Debug("snapshot failed", "shard", transfer.leader.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
+	}
+	transfer.reader.Close()
+	store.outgoing.runningCount--
+	store.retireSnapshot(transfer, err == nil)
+	store.startSnapshots()
+}
+
+// retireSnapshot lets Raft continue with the follower: at once after a success, otherwise later.
+func (store *Store) retireSnapshot(transfer *outgoingSnapshot, isInstalled bool) {
+	delay := snapshotRetryDelay
+	if isInstalled {
+		delay = 0
+	}
+	store.options.Loop.Schedule(delay, func() {
+		store.outgoing.transfers = slices.DeleteFunc(store.outgoing.transfers, func(other *outgoingSnapshot) bool { return other == transfer })
+		transfer.leader.ReportSnapshot(transfer.follower, isInstalled)
+	})
+}

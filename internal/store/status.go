@@ -1,0 +1,56 @@
+package store
+
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// ReplicaInfo describes a running replica.
+type ReplicaInfo struct {
+	replica.Status
+	// Bytes estimates the size of the tables and the write buffer within the shard's span.
+	Bytes int64
+	// RequestCount counts the requests that were routed to the replica since it was opened.
+	RequestCount uint64
+}
+
+// Stats describes the store. Counters start with the process.
+type Stats struct {
+	Replicas replica.Stats
+	Log      raftlog.Stats
+	Engine   lsm.Stats
+
+	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
+
+	DiskTotalBytes, DiskAvailableBytes uint64
+}
+
+// ListReplicas returns the running replicas: the directory's first, then in key order.
+func (store *Store) ListReplicas() []ReplicaInfo {
+	infos := make([]ReplicaInfo, 0, len(store.shardsByID))
+	for local := range store.listReplicas() {
+		tree := local.replica.GetMachine().GetTree().GetStats()
+		infos = append(infos, ReplicaInfo{Status: local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.requestCount})
+	}
+	return infos
+}
+
+// ListCorruptShards returns the shards whose local replica waits to be rebuilt from its peers.
+func (store *Store) ListCorruptShards() (ids []identity.ShardID) {
+	for local := range store.listShards() {
+		if local.corruption != nil {
+			ids = append(ids, local.id)
+		}
+	}
+	return ids
+}
+
+// GetStats returns the current statistics.
+func (store *Store) GetStats() Stats {
+	stats := store.stats
+	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
+	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
+	return stats
+}

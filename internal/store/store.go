@@ -1,0 +1,281 @@
+// Package store owns the replicas of one node, with their log, files and shared budgets.
+//
+// Everything here belongs to the node's event loop unless its comment says otherwise.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sort"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// Responder receives the one response to a request.
+type Responder = replica.Responder
+
+// Options configures a Store.
+type Options struct {
+	NodeID        identity.NodeID
+	DataDirectory string
+	// InitialShards are created if the data directory has never held a replica.
+	InitialShards []*pb.ShardDescriptor
+	Budgets       Budgets
+	// History is how long overwritten and deleted versions stay readable.
+	History time.Duration
+	// ErasureDeadline is how long they may stay on disk. It exceeds History.
+	ErasureDeadline time.Duration
+	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero means forever.
+	RecoveryTimeout time.Duration
+
+	Loop      env.Loop
+	Executor  env.Executor
+	FS        env.FS
+	Clock     *hlc.Clock
+	Transport transport.Transport
+	Endpoint  *rpc.Endpoint
+	Liveness  *liveness.Monitor
+	Witness   raftlog.Witness
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	// OnFailure reports an error after which the node must stop, such as a failed fsync.
+	OnFailure func(error)
+}
+
+// Store is the set of replicas on one node.
+type Store struct {
+	options Options
+	log     *raftlog.Log
+	engine  *lsm.Engine
+	host    *replica.Host
+	stats   Stats
+
+	shardsByID map[identity.ShardID]*localShard
+	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
+	dataShards []*localShard
+	// forgottenShards had log records but no checkpoint at startup. If a split creates one again,
+	// it has lost its votes.
+	forgottenShards map[identity.ShardID]bool
+	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
+	earlyVotes map[identity.ShardID]replica.Message
+
+	observers   []Observer
+	outgoing    outgoingSnapshots
+	incoming    map[identity.ShardID]*incomingSnapshot
+	maintenance maintenanceState
+	hasFailed   bool
+}
+
+// localShard is a span that this node has reserved for a shard.
+type localShard struct {
+	id        identity.ShardID
+	replicaID identity.ReplicaID
+	span      keyspan.Span
+	// replica is nil while the shard is corrupt, or is being replaced or removed.
+	replica *replica.Replica
+	// corruption is why the shard waits for a snapshot.
+	corruption error
+	// isBusy is set while tasks close, replace or remove its files.
+	isBusy bool
+
+	load                          loadSamples
+	needsCompaction, isCompacting bool
+	nextGCTime                    time.Duration
+}
+
+// Open recovers the node's replicas. It blocks, and runs before the loop does.
+func Open(options Options) (*Store, error) {
+	store := &Store{
+		options:         options,
+		shardsByID:      make(map[identity.ShardID]*localShard),
+		forgottenShards: make(map[identity.ShardID]bool),
+		earlyVotes:      make(map[identity.ShardID]replica.Message),
+		incoming:        make(map[identity.ShardID]*incomingSnapshot),
+	}
+	var err error
+	store.log, err = raftlog.Open(raftlog.Options{
+		FS: options.FS, Directory: filepath.Join(options.DataDirectory, "log"), Loop: options.Loop, Executor: options.Executor,
+		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
+		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	var recovered []lsm.Recovered
+	store.engine, recovered, err = lsm.Open(lsm.Options{
+		FS: options.FS, Directory: filepath.Join(options.DataDirectory, "tables"), BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
+	})
+	if err != nil {
+		return nil, errors.Join(err, store.log.Close())
+	}
+	store.host = replica.NewHost(replica.HostOptions{
+		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
+		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
+		MaxProposalBytes: int(options.Budgets.ProposalBytes), RecoveryTimeout: options.RecoveryTimeout,
+	})
+	if err := store.recoverReplicas(recovered); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
+	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
+	options.Liveness.Subscribe(store.handlePeerEvent)
+	options.Loop.Post(store.startRecoveredReplicas)
+	return store, nil
+}
+
+// Close releases the store's files. The loop and the executor must have stopped.
+func (store *Store) Close() error {
+	return errors.Join(store.log.Close(), store.engine.Close())
+}
+
+// GetSyncDelay returns the age of the log write in progress.
+func (store *Store) GetSyncDelay() time.Duration { return store.log.GetSyncDelay() }
+
+// fail reports the first fatal error.
+func (store *Store) fail(err error) {
+	if !store.hasFailed {
+		store.hasFailed = true
+		store.options.OnFailure(err)
+	}
+}
+
+// recoverReplicas opens the replicas of the manifest, or creates the initial ones.
+func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
+	var machines []*shard.Machine
+	for _, found := range recovered {
+		if found.Err != nil {
+			store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", found.Err)
+			store.reserveShard(found.ShardID, found.ReplicaID, found.Span).corruption = found.Err
+			continue
+		}
+		machine, err := shard.Open(found.Tree, found.Metadata)
+		if err != nil {
+			return fmt.Errorf("open shard %d: %w", found.ShardID, err)
+		}
+		machines = append(machines, machine)
+	}
+	// Creating the initial shards again is safe: they start unverified, like an old copy of the disk.
+	if len(recovered) == 0 && len(store.options.InitialShards) > 0 {
+		var err error
+		if machines, err = shard.Create(store.engine, store.options.NodeID, store.options.InitialShards); err != nil {
+			return err
+		}
+	}
+	for _, machine := range machines {
+		if _, err := store.openReplica(machine); err != nil {
+			return err
+		}
+	}
+	for _, key := range store.log.FinishRecovery() {
+		store.forgottenShards[key.ShardID] = true
+	}
+	return nil
+}
+
+func (store *Store) startRecoveredReplicas() {
+	for local := range store.listReplicas() {
+		store.startReplica(local, local.replica.GetStartupVerification(), 0)
+	}
+	store.runMaintenance()
+}
+
+// listShards yields every reserved shard, in a repeatable order. The loop body may add and remove shards.
+func (store *Store) listShards() iter.Seq[*localShard] {
+	return func(yield func(*localShard) bool) {
+		if directory := store.shardsByID[identity.DirectoryShardID]; directory != nil && !yield(directory) {
+			return
+		}
+		for _, local := range store.dataShards {
+			if !yield(local) {
+				return
+			}
+		}
+	}
+}
+
+// listReplicas yields the shards whose replica is running.
+func (store *Store) listReplicas() iter.Seq[*localShard] {
+	return func(yield func(*localShard) bool) {
+		for local := range store.listShards() {
+			if local.replica != nil && !yield(local) {
+				return
+			}
+		}
+	}
+}
+
+// searchShards returns the number of data shards that start at or below key.
+func (store *Store) searchShards(key []byte) int {
+	return sort.Search(len(store.dataShards), func(index int) bool { return bytes.Compare(store.dataShards[index].span.Start, key) > 0 })
+}
+
+// findShard returns the data shard that contains key, or nil.
+func (store *Store) findShard(key []byte) *localShard {
+	if count := store.searchShards(key); count > 0 && store.dataShards[count-1].span.EndsAfter(key) {
+		return store.dataShards[count-1]
+	}
+	return nil
+}
+
+// findOverlap returns another shard whose span overlaps the descriptor's, or nil.
+func (store *Store) findOverlap(descriptor *pb.ShardDescriptor) *localShard {
+	if descriptor.GetShardID() == identity.DirectoryShardID {
+		return nil
+	}
+	span := descriptor.GetKeySpan()
+	for _, local := range store.dataShards[max(store.searchShards(span.Start)-1, 0):] {
+		if !span.EndsAfter(local.span.Start) {
+			break
+		}
+		if local.id != descriptor.GetShardID() && local.span.Overlaps(span) {
+			return local
+		}
+	}
+	return nil
+}
+
+// reserveShard returns the record of shard id, with the given replica ID and span. A shard's start
+// key never changes. dataShards is copied on write, for the sake of running iterations.
+func (store *Store) reserveShard(id identity.ShardID, replicaID identity.ReplicaID, span keyspan.Span) *localShard {
+	local := store.shardsByID[id]
+	if local == nil {
+		local = &localShard{id: id}
+		store.shardsByID[id] = local
+		if id != identity.DirectoryShardID {
+			store.dataShards = slices.Insert(slices.Clip(store.dataShards), store.searchShards(span.Start), local)
+		}
+	}
+	local.replicaID, local.span = replicaID, span
+	return local
+}
+
+func (store *Store) releaseShard(local *localShard) {
+	delete(store.shardsByID, local.id)
+	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
+}
+
+// runTask runs task on the executor, and then done on the loop.
+func (store *Store) runTask(class env.TaskClass, task func() error, done func(error)) {
+	store.options.Executor.Submit(class, func() {
+		err := task()
+		store.options.Loop.Post(func() { done(err) })
+	})
+}
