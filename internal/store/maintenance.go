@@ -68,7 +68,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 // enforceBudgets starts the checkpoints, truncations and compactions that are due.
 func (store *Store) enforceBudgets() {
 	budget := store.options.Budgets.WriteBufferBytes
-	bufferBytes := store.engine.GetStats().BufferBytes
+	bufferBytes := store.engine.GetBufferBytes()
 	store.host.SetApplyPaused(bufferBytes > budget*5/4)
 	if excessBytes := bufferBytes - budget*3/4; excessBytes > 0 {
 		store.flushLargestBuffers(excessBytes)

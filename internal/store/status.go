@@ -20,7 +20,7 @@ type ReplicaInfo struct {
 type Stats struct {
 	Replicas replica.Stats
 	Log      raftlog.Stats
-	Engine   lsm.Stats
+	Engine   lsm.EngineStats
 
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
 
