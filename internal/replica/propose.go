@@ -56,7 +56,11 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
-	if failure := replica.checkLeader(); failure != nil {
+	failure := replica.checkLeader()
+	if prepare := command.GetPrepare(); failure == nil && prepare != nil {
+		failure = replica.checkDiskSpace(prepare.Part)
+	}
+	if failure != nil {
 		done(shard.Result{Error: failure})
 		return
 	}
