@@ -167,12 +167,6 @@ func (replica *Replica) isLogUpToDate(request *raftpb.Message) bool {
 	return request.GetLogTerm() > term || (request.GetLogTerm() == term && request.GetIndex() >= index)
 }
 
-func (replica *Replica) getLastEntry() (index, term uint64) {
-	index = replica.group.LastIndex()
-	term, _ = replica.group.Term(index) // The last index always has a term.
-	return index, term
-}
-
 // QueryLeader checks that the replica's leader still leads, and that the shard still has this
 // replica. An idle follower would notice neither.
 func (replica *Replica) QueryLeader() {

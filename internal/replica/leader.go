@@ -152,7 +152,7 @@ func (replica *Replica) shouldSendAppend(message *raftpb.Message) bool {
 // raiseUrgentIndex serves a request for urgency. The cycle's proposals must be in the log.
 func (replica *Replica) raiseUrgentIndex() {
 	if leadership := replica.leadership; leadership.isUrgent {
-		leadership.isUrgent, leadership.urgentIndex = false, replica.group.LastIndex()
+		leadership.isUrgent, leadership.urgentIndex = false, replica.getLastIndex()
 	}
 }
 
@@ -189,7 +189,7 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	if leadership == nil {
 		return
 	}
-	lastIndex, commitIndex := replica.group.LastIndex(), replica.hardState.Commit
+	lastIndex, commitIndex := replica.getLastIndex(), replica.hardState.Commit
 	for _, follower := range leadership.followers {
 		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex && 
 follower.isVerified && !follower.isDiskFull && !follower.needsHeartbeat

@@ -21,14 +21,23 @@ func (storage raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState,
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, makeConfState(storage.replica.state.Descriptor), nil
 }
 
-func (storage raftStorage) FirstIndex() (uint64, error) { return storage.Group.FirstIndex(), nil }
-func (storage raftStorage) LastIndex() (uint64, error)  { return storage.Group.LastIndex(), nil }
 
 // Snapshot returns only a position. The store streams the data, and Raft never restores it:
 // the receiver reopens its replica from the installed checkpoint.
 func (storage raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	state := storage.replica.checkpoint.published
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(state.AppliedIndex), Term: new(state.AppliedTerm)}}, nil
+}
+
+func (replica *Replica) getLastIndex() uint64 {
+	index, _ := replica.group.LastIndex() // It never fails.
+	return index
+}
+
+func (replica *Replica) getLastEntry() (index, term uint64) {
+	index = replica.getLastIndex()
+	term, _ = replica.group.Term(index) // The last index always has a term.
+	return index, term
 }
 
 // raftLogger implements raft.Logger. Raft's informational messages become debug messages.

@@ -75,14 +75,9 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 		checkpoint:          checkpointState{published: state},
 	}
 	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
-	hardState := replica.group.GetHardState()
-	if hardState.Term < state.AppliedTerm {
-		hardState.Term, hardState.Vote = state.AppliedTerm, 0
-	}
-	hardState.Commit = min(max(hardState.Commit, state.AppliedIndex), replica.group.LastIndex())
-	replica.hardState = hardState
-	for index := state.AppliedIndex + 1; index <= replica.group.LastIndex(); {
-		entries, err := replica.group.Entries(index, replica.group.LastIndex()+1, maxApplyingBytes)
+	replica.hardState = replica.group.GetHardState()
+	for index := state.AppliedIndex + 1; index <= replica.getLastIndex(); {
+		entries, err := replica.group.Entries(index, replica.getLastIndex()+1, maxApplyingBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d of shard %d: %w", index, replica.shardID, err)
 		}

@@ -33,7 +33,7 @@ func (replica *Replica) GetStatus() Status {
 	status := Status{
 		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.hardState.Term,
 		IsLeader: replica.leadership != nil, IsVerified: replica.verification.isVerified, IsIntact: replica.verification.isIntact,
-		WaitReason: replica.getWaitReason(), LastIndex: replica.group.LastIndex(), CommitIndex: replica.hardState.Commit,
+		WaitReason: replica.getWaitReason(), LastIndex: replica.getLastIndex(), CommitIndex: replica.hardState.Commit,
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
 	if replica.leadership != nil {

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // probeInterval is the period at which an unverified replica asks its peers for their status.
@@ -216,7 +215,7 @@ func (replica *Replica) processMarkers() {
 			continue
 		}
 		if marker.index == 0 {
-			marker.index = replica.group.LastIndex()
+			marker.index = replica.getLastIndex()
 		}
 		if replica.hardState.Commit < marker.index {
 			continue

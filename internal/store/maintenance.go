@@ -27,7 +27,7 @@ const (
 )
 
 type maintenanceState struct {
-	nextSweepTime   time.Duration
+	nextSweepTime, nextRotationTime time.Duration
 	sweepCount      uint64
 	compactionCount int
 	isReclaiming    bool
@@ -116,7 +116,8 @@ func (store *Store) truncateLog() {
 	if logBytes <= limit && !isOld {
 		return
 	}
-	if isOld {
+	if now := store.options.Loop.GetMonotonicTime(); isOld && now >= store.maintenance.nextRotationTime {
+		store.maintenance.nextRotationTime = now + min(store.getErasureSlack()/2, 5*time.Second)
 		store.log.Rotate()
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
