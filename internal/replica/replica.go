@@ -198,6 +198,9 @@ func (replica *Replica) GetMachine() *shard.Machine { return replica.machine }
 // GetState returns the applied state.
 func (replica *Replica) GetState() *shard.State { return replica.state }
 
+// GetHighestLogTimestamp returns a timestamp at or above every one in the checkpoint and the log.
+func (replica *Replica) GetHighestLogTimestamp() hlc.Timestamp { return replica.highestLogTimestamp }
+
 // GetLogGroup returns the replica's part of the node's log.
 func (replica *Replica) GetLogGroup() *raftlog.Group { return replica.group }
 

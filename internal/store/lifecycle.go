@@ -51,7 +51,7 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			return
 		}
 		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
-		if store.forgottenShards[local.id] {
+		if store.hasForgottenShards && machine.GetState().HighestTimestamp <= store.recoveredTimestamp {
 			verification = replica.Verification{}
 		}
 		if !parent.IsLeader() {

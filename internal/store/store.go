@@ -71,9 +71,11 @@ type Store struct {
 	shardsByID map[identity.ShardID]*localShard
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
-	// forgottenShards had log records but no checkpoint at startup. If a split creates one again,
-	// it has lost its votes.
-	forgottenShards map[identity.ShardID]bool
+	// hasForgottenShards is set if the log had records of a shard with no checkpoint at startup. If a
+	// split at or below recoveredTimestamp creates that shard again, it has lost its votes.
+	hasForgottenShards bool
+	// recoveredTimestamp is the highest timestamp that the log held at startup.
+	recoveredTimestamp hlc.Timestamp
 	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
 	earlyVotes map[identity.ShardID]replica.Message
 
@@ -104,11 +106,10 @@ type localShard struct {
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
 func Open(options Options) (*Store, error) {
 	store := &Store{
-		options:         options,
-		shardsByID:      make(map[identity.ShardID]*localShard),
-		forgottenShards: make(map[identity.ShardID]bool),
-		earlyVotes:      make(map[identity.ShardID]replica.Message),
-		incoming:        make(map[identity.ShardID]*incomingSnapshot),
+		options:    options,
+		shardsByID: make(map[identity.ShardID]*localShard),
+		earlyVotes: make(map[identity.ShardID]replica.Message),
+		incoming:   make(map[identity.ShardID]*incomingSnapshot),
 	}
 	var err error
 	store.log, err = raftlog.Open(raftlog.Options{
@@ -180,13 +181,13 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		}
 	}
 	for _, machine := range machines {
-		if _, err := store.openReplica(machine); err != nil {
+		local, err := store.openReplica(machine)
+		if err != nil {
 			return err
 		}
+		store.recoveredTimestamp = max(store.recoveredTimestamp, local.replica.GetHighestLogTimestamp())
 	}
-	for _, key := range store.log.FinishRecovery() {
-		store.forgottenShards[key.ShardID] = true
-	}
+	store.hasForgottenShards = store.log.FinishRecovery() > 0
 	return nil
 }
 

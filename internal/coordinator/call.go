@@ -1,0 +1,161 @@
+package coordinator
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+)
+
+// attemptTimeout ends an attempt on a node that liveness does not watch. It doubles with each
+// unanswered attempt, up to maxTimeoutDoublings times.
+const (
+	attemptTimeout      = 600 * time.Millisecond
+	maxTimeoutDoublings = 3
+)
+
+// job holds what the shard calls of one request or one commit phase have in common.
+type job struct {
+	coordinator *Coordinator
+	isDirectory bool
+	// timeout limits the retries on each shard. Zero means no limit.
+	timeout time.Duration
+	// isCancelled stops the job's calls, whose callbacks then never run.
+	isCancelled bool
+}
+
+func (job *job) getRoutes() *routing.Cache { return job.coordinator.getRoutes(job.isDirectory) }
+
+func (job *job) getTime() time.Duration { return job.coordinator.options.Loop.GetMonotonicTime() }
+
+func (job *job) hasExpired(startTime time.Duration) bool {
+	return job.timeout != 0 && job.getTime()-startTime >= job.timeout
+}
+
+// send makes one attempt on node, and adds the routes of the response to the cache. A transport
+// failure becomes the response's error.
+func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinatorpb.ShardRequest, timeout time.Duration,
+	done func(*coordinatorpb.ShardResponse),
+) {
+	request.IsDirectory, request.Term = job.isDirectory, route.GetTerm()
+	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
+	shardMethod.Call(job.coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
+		if err != nil {
+			response = &coordinatorpb.ShardResponse{Error: routing.NewTransportError(node, err, rpc.MayHaveBeenDelivered(err))}
+		}
+		for _, routes := range [...][]*pb.Route{response.Routes, response.Error.GetRoutes()} {
+			for _, route := range routes {
+				job.coordinator.getRoutes(route.GetShard().GetShardID() == identity.DirectoryShardID).Update(route)
+			}
+		}
+		if !job.isCancelled {
+			done(response)
+		}
+	})
+}
+
+// shardCall is one operation on one shard, with its retries.
+type shardCall struct {
+	job *job
+	// findSegment returns the current route of the operation.
+	findSegment func() routing.Segment
+	// buildRequest returns a new request for an attempt on segment. If the operation does not fit
+	// in segment, it returns nil, and done gets nil.
+	buildRequest func(segment routing.Segment) *coordinatorpb.ShardRequest
+	// replicaNode is the only node that may serve the call, or zero.
+	replicaNode identity.NodeID
+	isWrite     bool
+	// done gets the successful response, or one with the final error.
+	done func(*coordinatorpb.ShardResponse)
+
+	retry         routing.Retry
+	startTime     time.Duration
+	doublingCount int
+}
+
+// newKeyCall returns a call on the shard that holds key. buildRequest need not set Key.
+func (job *job) newKeyCall(key []byte, buildRequest func(routing.Segment) *coordinatorpb.ShardRequest,
+	done func(*coordinatorpb.ShardResponse),
+) *shardCall {
+	return &shardCall{
+		job:         job,
+		findSegment: func() routing.Segment { return job.getRoutes().FindSegment(key) },
+		buildRequest: func(segment routing.Segment) *coordinatorpb.ShardRequest {
+			request := buildRequest(segment)
+			request.Key, request.End = key, segment.Span.End
+			return request
+		},
+		done: done,
+	}
+}
+
+func (call *shardCall) start() {
+	call.startTime = call.job.getTime()
+	call.makeAttempt()
+}
+
+func (call *shardCall) makeAttempt() {
+	if call.job.isCancelled {
+		return
+	}
+	segment := call.findSegment()
+	request := call.buildRequest(segment)
+	if request == nil {
+		call.done(nil)
+		return
+	}
+	node := call.retry.SelectNode(segment.Route, call.job.coordinator.options.Liveness.IsLive)
+	if call.replicaNode != 0 {
+		node = call.replicaNode
+	}
+	if node == 0 {
+		call.handleFailure(routing.NewNoNodeError(segment.Route))
+		return
+	}
+	call.job.send(node, segment.Route, request, attemptTimeout<<call.doublingCount, call.handleResponse)
+}
+
+func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {
+	if response.Error == nil {
+		call.done(response)
+		return
+	}
+	if response.Error.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		call.doublingCount = min(call.doublingCount+1, maxTimeoutDoublings)
+	}
+	call.handleFailure(response.Error)
+}
+
+func (call *shardCall) handleFailure(failure *pb.Error) {
+	job, route := call.job, call.findSegment().Route
+	if call.replicaNode != 0 && routing.IsRouteFailure(failure) && route != nil && route.Shard.FindReplica(call.replicaNode) == nil {
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "replica_node_id is %d, but shard %d has its replicas on nodes %v",
+			call.replicaNode, route.Shard.Id, listNodes(route.Shard))
+	}
+	// A job without a timeout must succeed, so it outlasts every kind of refusal.
+	if isRetryable := call.retry.RecordFailure(failure); job.timeout != 0 && (!isRetryable || job.hasExpired(call.startTime)) {
+		call.done(&coordinatorpb.ShardResponse{Error: call.retry.GetFinalError(call.isWrite)})
+		return
+	}
+	options := &job.coordinator.options
+	job.coordinator.stats.RetryCount++
+	options.Loop.Schedule(call.retry.GetBackoff(route, options.Random.Float64()), call.makeAttempt)
+}
+
+func listNodes(descriptor *pb.ShardDescriptor) []identity.NodeID {
+	nodes := make([]identity.NodeID, len(descriptor.Replicas))
+	for index, replica := range descriptor.Replicas {
+		nodes[index] = replica.GetNode()
+	}
+	return nodes
+}
+
+// convertResponse returns the client's response to a forwarded request. The result is new, so its
+// receiver may set the tag.
+func convertResponse(response *coordinatorpb.ShardResponse) *pb.Response {
+	result := response.Response
+	return &pb.Response{Error: response.Error, Write: result.GetWrite(), Get: result.GetGet(), Scan: result.GetScan()}
+}

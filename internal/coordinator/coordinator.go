@@ -1,0 +1,148 @@
+// Package coordinator serves the requests that one replica cannot: it forwards and retries, takes
+// cutoffs from majorities, reads across shards, and drives the two-phase commit of writes that
+// cross shards. Everything here belongs to the node's event loop.
+package coordinator
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// requestTimeout limits the retries of a client's request on one shard.
+	requestTimeout = 10 * time.Second
+	// maxRequestCount and maxRequestBytes limit the client requests in progress.
+	maxRequestCount = 1 << 16
+	maxRequestBytes = 64 << 20
+)
+
+var (
+	shardMethod    = rpc.NewMethod[coordinatorpb.ShardRequest, coordinatorpb.ShardResponse](1)
+	announceMethod = rpc.NewMethod[coordinatorpb.Announcement, coordinatorpb.Announcement](2)
+)
+
+// Responder receives the response to a request, exactly once.
+type Responder = func(*pb.Response)
+
+// Options configures a Coordinator.
+type Options struct {
+	NodeID   identity.NodeID
+	Loop     env.Loop
+	Clock    *hlc.Clock
+	Random   *rand.Rand
+	Logger   *slog.Logger
+	Store    *store.Store
+	Endpoint *rpc.Endpoint
+	Liveness *liveness.Monitor
+	// Routes holds the data shards, and DirectoryRoutes only the directory shard. The coordinator
+	// adds the routes that it learns from responses.
+	Routes, DirectoryRoutes *routing.Cache
+}
+
+// Stats counts a coordinator's work.
+type Stats struct {
+	// ActiveRequestCount and ActiveCrossShardCount are the requests and commits in progress.
+	ActiveRequestCount, ActiveCrossShardCount int
+	RequestCount, RefusedCount, RetryCount    uint64
+	CutoffCount, MultiShardReadCount          uint64
+	// CommitCount and AbortCount are the decisions that this node logged or resumed.
+	CommitCount, AbortCount uint64
+	// DecisionQueryCount is the number of times that an old prepared part asked its home shard.
+	DecisionQueryCount uint64
+}
+
+// Coordinator is one node's coordinator.
+type Coordinator struct {
+	options Options
+	// clientID and sequencer make the IDs of the writes that arrive without one.
+	clientID     uint64
+	sequencer    routing.Sequencer
+	ledShards    map[identity.ShardID]*ledShard
+	requestBytes int
+	stats        Stats
+}
+
+// New returns a coordinator, which serves its peers and observes options.Store from then on.
+func New(options Options) *Coordinator {
+	coordinator := &Coordinator{
+		options:   options,
+		clientID:  max(options.Random.Uint64(), 1),
+		ledShards: map[identity.ShardID]*ledShard{},
+	}
+	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
+	announceMethod.Handle(options.Endpoint, coordinator.handleAnnouncement)
+	options.Store.Subscribe(store.Observer{
+		OnLeaderState:    coordinator.observeLeaderState,
+		OnLeadershipLost: coordinator.observeLeadershipLost,
+		OnPendingWrite:   coordinator.observePendingWrite,
+	})
+	return coordinator
+}
+
+// GetStats returns the current counters.
+func (coordinator *Coordinator) GetStats() Stats { return coordinator.stats }
+
+// Serve answers a validated request on any shards, with retries. respond runs on the loop.
+func (coordinator *Coordinator) Serve(request *pb.Request, respond Responder) {
+	coordinator.serve(request, false, respond)
+}
+
+// ServeDirectory is Serve for the key space of the directory shard.
+func (coordinator *Coordinator) ServeDirectory(request *pb.Request, respond Responder) {
+	coordinator.serve(request, true, respond)
+}
+
+func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, respond Responder) {
+	stats, size := &coordinator.stats, request.SizeVT()
+	// Client load must not starve the cluster's own metadata requests.
+	if !isDirectory && (stats.ActiveRequestCount >= maxRequestCount || coordinator.requestBytes+size > maxRequestBytes) {
+		stats.RefusedCount++
+		respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"node %d is forwarding %d requests of %d bytes; the limits are %d and %d",
+			coordinator.options.NodeID, stats.ActiveRequestCount, coordinator.requestBytes, maxRequestCount, maxRequestBytes)})
+		return
+	}
+	stats.RequestCount++
+	stats.ActiveRequestCount++
+	coordinator.requestBytes += size
+	finish := func(response *pb.Response) {
+		stats.ActiveRequestCount--
+		coordinator.requestBytes -= size
+		respond(response)
+	}
+	job := &job{coordinator: coordinator, isDirectory: isDirectory, timeout: requestTimeout}
+	switch {
+	case request.Write != nil:
+		job.forwardWrite(request.Write, finish)
+	case request.Get != nil:
+		job.serveGet(request.Get, finish)
+	case request.Scan != nil:
+		job.serveScan(request.Scan, finish)
+	default:
+		job.findCutoff(request.GetTimestamp.GetSpans(), func(cutoff hlc.Timestamp, failure *pb.Error) {
+			if failure != nil {
+				finish(&pb.Response{Error: failure})
+				return
+			}
+			finish(&pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: uint64(cutoff)}})
+		})
+	}
+}
+
+func (coordinator *Coordinator) getRoutes(isDirectory bool) *routing.Cache {
+	if isDirectory {
+		return coordinator.options.DirectoryRoutes
+	}
+	return coordinator.options.Routes
+}

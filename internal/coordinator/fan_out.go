@@ -1,0 +1,128 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// maxConcurrentVisits limits the shards that one fan-out waits for at a time.
+const maxConcurrentVisits = 1024
+
+// spanSet is a sorted list of disjoint, non-empty spans.
+type spanSet []keyspan.Span
+
+// newSpanSet returns the union of spans, which it reorders.
+func newSpanSet(spans []keyspan.Span) spanSet {
+	slices.SortFunc(spans, func(left, right keyspan.Span) int { return bytes.Compare(left.Start, right.Start) })
+	merged := spans[:0]
+	for _, span := range spans {
+		if len(merged) == 0 || !merged[len(merged)-1].EndsAfter(span.Start) {
+			merged = append(merged, span)
+		} else if last := &merged[len(merged)-1]; !last.ContainsSpan(span) {
+			last.End = span.End
+		}
+	}
+	return merged
+}
+
+func convertSpans(spans []*pb.Span) spanSet {
+	converted := make([]keyspan.Span, len(spans))
+	for index, span := range spans {
+		converted[index] = span.GetKeySpan()
+	}
+	return newSpanSet(converted)
+}
+
+// findOverlapping returns the whole spans that overlap region, which is not empty.
+func (set spanSet) findOverlapping(region keyspan.Span) spanSet {
+	set = set[sort.Search(len(set), func(index int) bool { return set[index].EndsAfter(region.Start) }):]
+	return set[:sort.Search(len(set), func(index int) bool { return !region.EndsAfter(set[index].Start) })]
+}
+
+// shardVisitor runs an operation on the shard that holds key. The response tells how far that
+// shard reaches.
+type shardVisitor func(key []byte, done func(*coordinatorpb.ShardResponse))
+
+// fanOut visits every shard that holds a key of a set, and takes the highest timestamp. It plans
+// by the cached routes, and continues by the span that each visit really covered, so a split at
+// any moment leaves no key out. A shard may be visited twice.
+type fanOut struct {
+	job   *job
+	keys  spanSet
+	visit shardVisitor
+	done  func(highest hlc.Timestamp, failure *pb.Error)
+	// regions are the spans that are neither covered nor being visited.
+	regions     []keyspan.Span
+	activeCount int
+	highest     hlc.Timestamp
+	isDone      bool
+}
+
+// visitShards runs a fan-out over the keys in regions. done runs once, at the first failure or
+// after the last visit.
+func (job *job) visitShards(keys spanSet, regions []keyspan.Span, visit shardVisitor, done func(hlc.Timestamp, *pb.Error)) {
+	(&fanOut{job: job, keys: keys, regions: regions, visit: visit, done: done}).advance()
+}
+
+// listAllKeys returns the regions of a fan-out that skips nothing.
+func listAllKeys() []keyspan.Span { return []keyspan.Span{{}} }
+
+// listKeysOutside returns the regions of a fan-out that skips span.
+func listKeysOutside(span keyspan.Span) []keyspan.Span {
+	var regions []keyspan.Span
+	if len(span.Start) > 0 {
+		regions = append(regions, keyspan.Span{End: span.Start})
+	}
+	if !span.IsUnbounded() {
+		regions = append(regions, keyspan.Span{Start: span.End})
+	}
+	return regions
+}
+
+func (fanOut *fanOut) advance() {
+	for !fanOut.isDone && len(fanOut.regions) > 0 && fanOut.activeCount < maxConcurrentVisits {
+		region := fanOut.regions[len(fanOut.regions)-1]
+		fanOut.regions = fanOut.regions[:len(fanOut.regions)-1]
+		overlapping := fanOut.keys.findOverlapping(region)
+		if len(overlapping) == 0 {
+			continue
+		}
+		region.Start = overlapping[0].Intersect(region).Start
+		planned := fanOut.job.getRoutes().FindEdge(region, false).Span
+		fanOut.addRemainder(region, planned.End)
+		fanOut.activeCount++
+		fanOut.visit(planned.Start, func(response *coordinatorpb.ShardResponse) {
+			fanOut.activeCount--
+			if response.Error != nil {
+				fanOut.finish(response.Error)
+				return
+			}
+			fanOut.highest = max(fanOut.highest, hlc.Timestamp(response.Timestamp))
+			fanOut.addRemainder(planned, response.CoveredEnd)
+			fanOut.advance()
+		})
+	}
+	if fanOut.activeCount == 0 {
+		fanOut.finish(nil)
+	}
+}
+
+// addRemainder queues the part of region from coveredEnd on.
+func (fanOut *fanOut) addRemainder(region keyspan.Span, coveredEnd []byte) {
+	if len(coveredEnd) > 0 && region.EndsAfter(coveredEnd) {
+		fanOut.regions = append(fanOut.regions, keyspan.Span{Start: coveredEnd, End: region.End})
+	}
+}
+
+func (fanOut *fanOut) finish(failure *pb.Error) {
+	if !fanOut.isDone {
+		fanOut.isDone = true
+		fanOut.done(fanOut.highest, failure)
+	}
+}

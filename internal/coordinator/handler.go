@@ -1,0 +1,125 @@
+package coordinator
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// maxRouteCount limits the cached routes that a WRONG_SHARD response carries.
+const maxRouteCount = 64
+
+// shardHandler serves one ShardRequest on the local store. Every operation is idempotent.
+type shardHandler struct {
+	coordinator *Coordinator
+	request     *coordinatorpb.ShardRequest
+	// shardID is the local shard that held the request's key on arrival, or zero.
+	shardID identity.ShardID
+	respond func(*coordinatorpb.ShardResponse)
+}
+
+func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *coordinatorpb.ShardRequest,
+	respond func(*coordinatorpb.ShardResponse),
+) {
+	store := coordinator.options.Store
+	handler := &shardHandler{coordinator: coordinator, request: request, shardID: identity.DirectoryShardID, respond: respond}
+	if !request.IsDirectory {
+		handler.shardID, _ = store.FindShard(request.Key)
+	}
+	route := store.GetRoute(handler.shardID)
+	switch {
+	case route == nil || (request.GetHighestTimestamp && route.Shard.Id != request.ShardId):
+		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
+	case request.Request != nil:
+		handler.serveRequest()
+	case request.Command != nil:
+		store.Propose(handler.shardID, request.Command, func(result shard.Result) {
+			handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{Error: result.Error, Timestamp: uint64(result.Timestamp)})
+		})
+	case request.GetReadTimestamp:
+		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())
+		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
+			return &coordinatorpb.ShardResponse{Timestamp: uint64(state.HighestTimestamp)}
+		})
+	case request.GetHighestTimestamp:
+		timestamp, failure := store.GetHighestTimestamp(handler.shardID, request.Generation)
+		handler.finish(&coordinatorpb.ShardResponse{Error: failure, Timestamp: uint64(timestamp)})
+	case request.GetDecision != nil:
+		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
+			// Without a record, the write aborted, or every part that its commit needed is resolved.
+			pending := state.FindPending(shardpb.ConvertRequestID(request.GetDecision))
+			return &coordinatorpb.ShardResponse{Timestamp: pending.GetCommitTimestamp(), IsUndecided: pending != nil && !pending.IsDecided()}
+		})
+	default:
+		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"node %d does not know the operation of a shard request", coordinator.options.NodeID)})
+	}
+}
+
+func (handler *shardHandler) serveRequest() {
+	options, request := &handler.coordinator.options, handler.request.Request
+	respond := func(response *pb.Response) {
+		if response.Error != nil {
+			handler.finish(&coordinatorpb.ShardResponse{Error: response.Error})
+		} else {
+			handler.finish(&coordinatorpb.ShardResponse{Response: response})
+		}
+	}
+	if request.Write == nil { // The store answers a read on any goroutine.
+		respondOnLoop := respond
+		respond = func(response *pb.Response) { options.Loop.Post(func() { respondOnLoop(response) }) }
+	}
+	if handler.request.IsDirectory {
+		options.Store.ServeDirectory(request, respond)
+	} else {
+		options.Store.Serve(request, respond)
+	}
+}
+
+// readState answers from a linearizable read of the shard's state.
+func (handler *shardHandler) readState(span *keyspan.Span, buildResponse func(*shard.State) *coordinatorpb.ShardResponse) {
+	handler.coordinator.options.Store.ReadState(handler.shardID, span, func(state *shard.State, failure *pb.Error) {
+		if failure != nil {
+			handler.finish(&coordinatorpb.ShardResponse{Error: failure})
+		} else {
+			handler.finishCovered(state.Descriptor, buildResponse(state))
+		}
+	})
+}
+
+// finishCovered answers an operation that acted on the span of descriptor, which a split may
+// have shortened since the request arrived.
+func (handler *shardHandler) finishCovered(descriptor *pb.ShardDescriptor, response *coordinatorpb.ShardResponse) {
+	if response.Error == nil && !descriptor.GetKeySpan().ContainsKey(handler.request.Key) {
+		response.Error = handler.newWrongShardError()
+	}
+	response.CoveredEnd = descriptor.GetEnd()
+	handler.finish(response)
+}
+
+// finish adds the routes that the sender may lack, and responds.
+func (handler *shardHandler) finish(response *coordinatorpb.ShardResponse) {
+	request := handler.request
+	route := handler.coordinator.options.Store.GetRoute(handler.shardID)
+	isSameDescriptor := route.GetShard().GetId() == request.ShardId && route.GetShard().GetGeneration() == request.Generation
+	if route != nil && (!isSameDescriptor || route.Term != request.Term || response.Error != nil) {
+		response.Routes = append(response.Routes, route)
+	}
+	if !isSameDescriptor {
+		cached := handler.coordinator.getRoutes(request.IsDirectory).List(keyspan.Span{Start: request.Key, End: request.End})
+		if excess := len(cached) - maxRouteCount; excess > 0 {
+			// A forward scan needs the first route, and a reverse scan the last.
+			cached = append(cached[:maxRouteCount/2], cached[maxRouteCount/2+excess:]...)
+		}
+		response.Routes = append(response.Routes, cached...)
+	}
+	handler.respond(response)
+}
+
+func (handler *shardHandler) newWrongShardError() *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "node %d has no replica of shard %d that holds the key",
+		handler.coordinator.options.NodeID, handler.request.ShardId)
+}

@@ -1,0 +1,159 @@
+package coordinator
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// maxPageTime ends a page that is still visiting shards.
+const maxPageTime = time.Second
+
+// findReadTimestamp returns the timestamp of a latest read of span: the highest one among the
+// leaders of its shards, each taken after the overlapping prepared writes were resolved.
+func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
+	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
+		call := job.newKeyCall(key, nil, nil)
+		var requested keyspan.Span
+		call.buildRequest = func(segment routing.Segment) *coordinatorpb.ShardRequest {
+			requested = span.Intersect(segment.Span)
+			return &coordinatorpb.ShardRequest{Key: key, End: requested.End, GetReadTimestamp: true}
+		}
+		call.done = func(response *coordinatorpb.ShardResponse) {
+			covered := requested.Intersect(keyspan.Span{End: response.CoveredEnd})
+			done(&coordinatorpb.ShardResponse{Error: response.Error, Timestamp: response.Timestamp, CoveredEnd: covered.End})
+		}
+		call.start()
+	}
+	job.visitShards(spanSet{span}, listAllKeys(), visit, func(highest hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			job.isCancelled = true
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		done(uint64(max(highest, hlc.MinValidTimestamp)))
+	})
+}
+
+func (job *job) serveGet(get *pb.GetRequest, respond Responder) {
+	readAt := func(readTimestamp uint64) {
+		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+			return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Get: &pb.GetRequest{Key: get.Key, ReadTimestamp: readTimestamp}}}
+		}
+		call := job.newKeyCall(get.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { respond(convertResponse(response)) })
+		call.replicaNode = identity.NodeID(get.ReplicaNodeId)
+		call.start()
+	}
+	if get.ReadTimestamp == 0 && get.ReplicaNodeId != 0 {
+		job.findReadTimestamp(keyspan.FromKey(get.Key), respond, readAt)
+	} else {
+		readAt(get.ReadTimestamp)
+	}
+}
+
+// pageScan fills one page from consecutive shards, all at one timestamp.
+type pageScan struct {
+	job     *job
+	request *pb.ScanRequest
+	respond Responder
+	// remaining is the part of the span that has not been read.
+	remaining     keyspan.Span
+	readTimestamp uint64
+	startTime     time.Duration
+	// parts holds the encoded rows of each shard that had any.
+	parts     [][]byte
+	rowCount  uint32
+	byteCount int
+}
+
+func (job *job) serveScan(request *pb.ScanRequest, respond Responder) {
+	scan := &pageScan{job: job, request: request, respond: respond, remaining: request.Span.GetKeySpan()}
+	scan.start(request.ReadTimestamp)
+}
+
+func (scan *pageScan) start(readTimestamp uint64) {
+	scan.readTimestamp, scan.startTime = readTimestamp, scan.job.getTime()
+	scan.readShard()
+}
+
+func (scan *pageScan) getRemainingLimit() uint32 {
+	return cmp.Or(scan.request.Limit, pb.DefaultPageRows) - scan.rowCount
+}
+
+func (scan *pageScan) readShard() {
+	job, request := scan.job, scan.request
+	var requested keyspan.Span
+	call := &shardCall{
+		job:         job,
+		replicaNode: identity.NodeID(request.ReplicaNodeId),
+		findSegment: func() routing.Segment { return job.getRoutes().FindEdge(scan.remaining, request.Reverse) },
+		buildRequest: func(segment routing.Segment) *coordinatorpb.ShardRequest {
+			requested = segment.Span
+			// Only a leader that holds the whole span can choose the timestamp by itself.
+			if scan.readTimestamp == 0 && (request.ReplicaNodeId != 0 || !requested.Equal(scan.remaining)) {
+				return nil
+			}
+			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
+				Span: pb.NewSpan(requested), ReadTimestamp: scan.readTimestamp, Limit: scan.getRemainingLimit(), Reverse: request.Reverse,
+			}}}
+		},
+		done: func(response *coordinatorpb.ShardResponse) {
+			switch {
+			case response == nil:
+				job.coordinator.stats.MultiShardReadCount++
+				job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
+			case response.Error != nil:
+				scan.respond(convertResponse(response))
+			default:
+				scan.addPage(requested, response.Response.GetScan())
+			}
+		},
+	}
+	call.start()
+}
+
+// addPage adds one shard's page of the span requested, and continues or responds.
+func (scan *pageScan) addPage(requested keyspan.Span, page *pb.ScanPage) {
+	scan.readTimestamp = page.ReadTimestamp
+	scan.rowCount += page.RowCount
+	scan.byteCount += len(page.EncodedRows)
+	if page.RowCount > 0 {
+		scan.parts = append(scan.parts, page.EncodedRows)
+	}
+	unread := page.RemainingSpan
+	switch {
+	case unread == nil && requested.Equal(scan.remaining):
+		scan.finish(nil)
+		return
+	case unread == nil && scan.request.Reverse:
+		scan.remaining.End = requested.Start
+	case unread == nil:
+		scan.remaining.Start = requested.End
+	case scan.request.Reverse:
+		scan.remaining.End = unread.End
+	default:
+		scan.remaining.Start = unread.Start
+	}
+	if scan.getRemainingLimit() == 0 || scan.byteCount >= pb.MaxPageBytes || scan.job.getTime()-scan.startTime >= maxPageTime {
+		scan.finish(pb.NewSpan(scan.remaining))
+	} else {
+		scan.readShard()
+	}
+}
+
+func (scan *pageScan) finish(remaining *pb.Span) {
+	page := &pb.ScanPage{ReadTimestamp: scan.readTimestamp, RemainingSpan: remaining, RowCount: scan.rowCount}
+	if len(scan.parts) == 1 {
+		page.EncodedRows = scan.parts[0]
+	} else {
+		page.EncodedRows = bytes.Join(scan.parts, nil)
+	}
+	scan.respond(&pb.Response{Scan: page})
+}

@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// forwardWrite fixes the cutoff if the write has none, and sends it to the leader of its home shard.
+func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
+	if len(write.RangeDeletes) == 0 || write.Cutoff != 0 {
+		job.sendWrite(write, write.Cutoff, respond)
+		return
+	}
+	job.findCutoff(write.RangeDeletes, func(cutoff hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		job.sendWrite(write, uint64(cutoff), respond)
+	})
+}
+
+// sendWrite gives a write without an ID one of the node's own, and a new one after each abort.
+func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Responder) {
+	coordinator, startTime := job.coordinator, job.getTime()
+	write := &pb.WriteRequest{
+		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence,
+		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
+		Precondition: original.Precondition, Purge: original.Purge,
+	}
+	if original.Id == nil {
+		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: uint64(coordinator.options.Clock.GetPhysicalTime())}
+		write.Id.Sequence, write.LowestUnansweredSequence = coordinator.sequencer.Issue()
+	}
+	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Write: write}}
+	}
+	call := job.newKeyCall(write.GetHomeKey(), buildRequest, func(response *coordinatorpb.ShardResponse) {
+		if original.Id == nil {
+			coordinator.sequencer.Release(write.Id.Sequence)
+			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED && !job.hasExpired(startTime) {
+				remaining := *job
+				remaining.timeout -= job.getTime() - startTime
+				remaining.timeout = max(remaining.timeout, 1)
+				remaining.sendWrite(original, cutoff, respond)
+				return
+			}
+		}
+		respond(convertResponse(response))
+	})
+	call.isWrite = true
+	call.start()
+}
