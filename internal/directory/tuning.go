@@ -11,6 +11,8 @@ const (
 	DefaultSplitBytes  = 1536 << 20
 	// CurrentVersion is the highest cluster version that this binary supports.
 	CurrentVersion = 1
+	// initialVersion is the version of a new cluster: the lowest that this binary supports.
+	initialVersion = 1
 )
 
 // Tuning holds the settings of placement. A zero field takes its default. Every node should have

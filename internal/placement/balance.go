@@ -137,13 +137,17 @@ type candidateMove struct {
 // findBestMove searches the moves that take a replica from node if isHigh, or else bring it one.
 func (planner *planner) findBestMove(node identity.NodeID, isHigh bool, residents [][]*plannedShard) (best candidateMove) {
 	copysets := planner.plan.Copysets
+	var ownLoads []loadVector
+	for _, ownIndex := range planner.memberships[node] {
+		ownLoads = append(ownLoads, planner.sumLoads(copysets[ownIndex]))
+	}
 	for otherIndex, other := range copysets {
 		if other.Contains(node) {
 			continue
 		}
 		otherLoad := planner.sumLoads(other)
-		for _, ownIndex := range planner.memberships[node] {
-			difference := planner.sumLoads(copysets[ownIndex])
+		for position, ownIndex := range planner.memberships[node] {
+			difference := ownLoads[position]
 			difference.add(otherLoad, -1)
 			sourceIndex, target, sign := ownIndex, other, 1.0
 			if !isHigh {

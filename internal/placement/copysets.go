@@ -70,8 +70,10 @@ func inferCopysets(topology *Topology, shards []Shard) []Copyset {
 	return candidates[:min(len(candidates), topology.getMaxCopysetCount())]
 }
 
+// getMinCopysetCount gives a small cluster one copyset per node. With fewer, one of six nodes would be in all.
 func (topology *Topology) getMinCopysetCount() int {
-	return (topology.memberCount*copysetsPerNode + ReplicationFactor - 1) / ReplicationFactor
+	const smallClusterSize = 10
+	return max(min(topology.memberCount, smallClusterSize), (topology.memberCount*copysetsPerNode+ReplicationFactor-1)/ReplicationFactor)
 }
 
 // getMaxCopysetCount leaves slack, because dissolving a copyset moves all of its replicas.

@@ -22,61 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type NodeState int32
-
-const (
-	NodeState_NODE_STATE_ACTIVE NodeState = 0
-	// The node's replicas are moving to other nodes.
-	NodeState_NODE_STATE_DECOMMISSIONING NodeState = 1
-	// No shard has a replica on the node, and none will.
-	NodeState_NODE_STATE_DECOMMISSIONED NodeState = 2
-	// An operator declared that the node's disk no longer exists.
-	NodeState_NODE_STATE_DESTROYED NodeState = 3
-)
-
-// Enum value maps for NodeState.
-var (
-	NodeState_name = map[int32]string{
-		0: "NODE_STATE_ACTIVE",
-		1: "NODE_STATE_DECOMMISSIONING",
-		2: "NODE_STATE_DECOMMISSIONED",
-		3: "NODE_STATE_DESTROYED",
-	}
-	NodeState_value = map[string]int32{
-		"NODE_STATE_ACTIVE":          0,
-		"NODE_STATE_DECOMMISSIONING": 1,
-		"NODE_STATE_DECOMMISSIONED":  2,
-		"NODE_STATE_DESTROYED":       3,
-	}
-)
-
-func (x NodeState) Enum() *NodeState {
-	p := new(NodeState)
-	*p = x
-	return p
-}
-
-func (x NodeState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (NodeState) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_directory_directorypb_directory_proto_enumTypes[0].Descriptor()
-}
-
-func (NodeState) Type() protoreflect.EnumType {
-	return &file_internal_directory_directorypb_directory_proto_enumTypes[0]
-}
-
-func (x NodeState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use NodeState.Descriptor instead.
-func (NodeState) EnumDescriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{0}
-}
-
 // Founding is the first state of a cluster. Every founder derives the same shards from it.
 type Founding struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -211,10 +156,10 @@ type NodeRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Chosen at random for each data directory. It makes registration idempotent.
-	Token   string    `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	Address string    `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Zone    string    `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State   NodeState `protobuf:"varint,5,opt,name=state,proto3,enum=tidemark.directory.v1.NodeState" json:"state,omitempty"`
+	Token   string               `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Address string               `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Zone    string               `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	State   tidemarkpb.NodeState `protobuf:"varint,5,opt,name=state,proto3,enum=tidemark.v1.NodeState" json:"state,omitempty"`
 	// The highest cluster version that the node's binary supports.
 	MaxVersion uint32 `protobuf:"varint,6,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// The node is decommissioned or destroyed and holds no rows, so erasure does not wait for it.
@@ -281,11 +226,11 @@ func (x *NodeRecord) GetZone() string {
 	return ""
 }
 
-func (x *NodeRecord) GetState() NodeState {
+func (x *NodeRecord) GetState() tidemarkpb.NodeState {
 	if x != nil {
 		return x.State
 	}
-	return NodeState_NODE_STATE_ACTIVE
+	return tidemarkpb.NodeState(0)
 }
 
 func (x *NodeRecord) GetMaxVersion() uint32 {
@@ -507,9 +452,8 @@ func (x *Record) GetCluster() *ClusterRecord {
 type CacheFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The copy has every change up to this one.
-	Sequence uint64 `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Serialized Records.
-	Records       [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Sequence      uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Records       []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,7 +495,7 @@ func (x *CacheFile) GetSequence() uint64 {
 	return 0
 }
 
-func (x *CacheFile) GetRecords() [][]byte {
+func (x *CacheFile) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
 	}
@@ -1257,8 +1201,8 @@ type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies one period of leadership. A later service has a higher ID.
 	ServiceId uint64 `protobuf:"fixed64,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	// Serialized Records, in sequence order.
-	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// In sequence order.
+	Records []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The next report should follow at once, for the remaining records.
 	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Hints         []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
@@ -1307,7 +1251,7 @@ func (x *Feed) GetServiceId() uint64 {
 	return 0
 }
 
-func (x *Feed) GetRecords() [][]byte {
+func (x *Feed) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
 	}
@@ -1409,240 +1353,28 @@ func (x *SetSettingRequest) GetExpectedSequence() uint64 {
 	return 0
 }
 
-type SetNodeStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	State         NodeState              `protobuf:"varint,2,opt,name=state,proto3,enum=tidemark.directory.v1.NodeState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetNodeStateRequest) Reset() {
-	*x = SetNodeStateRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetNodeStateRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetNodeStateRequest) ProtoMessage() {}
-
-func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
-func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *SetNodeStateRequest) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *SetNodeStateRequest) GetState() NodeState {
-	if x != nil {
-		return x.State
-	}
-	return NodeState_NODE_STATE_ACTIVE
-}
-
-type PreSplitRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Sorted and distinct.
-	Keys          [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PreSplitRequest) Reset() {
-	*x = PreSplitRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PreSplitRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PreSplitRequest) ProtoMessage() {}
-
-func (x *PreSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PreSplitRequest.ProtoReflect.Descriptor instead.
-func (*PreSplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *PreSplitRequest) GetKeys() [][]byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-type PreSplitProgress struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The keys that are not yet shard boundaries.
-	RemainingKeyCount uint32 `protobuf:"varint,1,opt,name=remaining_key_count,json=remainingKeyCount,proto3" json:"remaining_key_count,omitempty"`
-	// The new shards that are not yet on their nodes.
-	MovingShardCount uint32 `protobuf:"varint,2,opt,name=moving_shard_count,json=movingShardCount,proto3" json:"moving_shard_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *PreSplitProgress) Reset() {
-	*x = PreSplitProgress{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PreSplitProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PreSplitProgress) ProtoMessage() {}
-
-func (x *PreSplitProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PreSplitProgress.ProtoReflect.Descriptor instead.
-func (*PreSplitProgress) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *PreSplitProgress) GetRemainingKeyCount() uint32 {
-	if x != nil {
-		return x.RemainingKeyCount
-	}
-	return 0
-}
-
-func (x *PreSplitProgress) GetMovingShardCount() uint32 {
-	if x != nil {
-		return x.MovingShardCount
-	}
-	return 0
-}
-
-type MoveReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	FromNodeId    uint32                 `protobuf:"varint,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	ToNodeId      uint32                 `protobuf:"varint,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MoveReplicaRequest) Reset() {
-	*x = MoveReplicaRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MoveReplicaRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MoveReplicaRequest) ProtoMessage() {}
-
-func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
-func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *MoveReplicaRequest) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *MoveReplicaRequest) GetFromNodeId() uint32 {
-	if x != nil {
-		return x.FromNodeId
-	}
-	return 0
-}
-
-func (x *MoveReplicaRequest) GetToNodeId() uint32 {
-	if x != nil {
-		return x.ToNodeId
-	}
-	return 0
-}
-
 // ServiceRequest is a call to the directory shard's leader. Exactly one field is set.
 type ServiceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	// The token, address, zone and max_version of a new node.
-	Register           *NodeRecord          `protobuf:"bytes,2,opt,name=register,proto3" json:"register,omitempty"`
-	AllocateShardCount uint32               `protobuf:"varint,3,opt,name=allocate_shard_count,json=allocateShardCount,proto3" json:"allocate_shard_count,omitempty"`
-	SetSetting         *SetSettingRequest   `protobuf:"bytes,4,opt,name=set_setting,json=setSetting,proto3" json:"set_setting,omitempty"`
-	SetNodeState       *SetNodeStateRequest `protobuf:"bytes,5,opt,name=set_node_state,json=setNodeState,proto3" json:"set_node_state,omitempty"`
-	FinalizeVersion    uint32               `protobuf:"varint,6,opt,name=finalize_version,json=finalizeVersion,proto3" json:"finalize_version,omitempty"`
-	PreSplit           *PreSplitRequest     `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
-	MoveReplica        *MoveReplicaRequest  `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
-	ListSummaries      bool                 `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
-	ListUsages         bool                 `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
-	// One attempt of a read or write on the directory shard.
-	RowRequest    *tidemarkpb.Request `protobuf:"bytes,11,opt,name=row_request,json=rowRequest,proto3" json:"row_request,omitempty"`
+	Register           *NodeRecord                     `protobuf:"bytes,2,opt,name=register,proto3" json:"register,omitempty"`
+	AllocateShardCount uint32                          `protobuf:"varint,3,opt,name=allocate_shard_count,json=allocateShardCount,proto3" json:"allocate_shard_count,omitempty"`
+	SetSetting         *SetSettingRequest              `protobuf:"bytes,4,opt,name=set_setting,json=setSetting,proto3" json:"set_setting,omitempty"`
+	SetNodeState       *tidemarkpb.SetNodeStateRequest `protobuf:"bytes,5,opt,name=set_node_state,json=setNodeState,proto3" json:"set_node_state,omitempty"`
+	FinalizeVersion    uint32                          `protobuf:"varint,6,opt,name=finalize_version,json=finalizeVersion,proto3" json:"finalize_version,omitempty"`
+	// The keys are sorted and distinct.
+	PreSplit      *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
+	MoveReplica   *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
+	ListSummaries bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
+	ListUsages    bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1386,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1399,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -1698,7 +1430,7 @@ func (x *ServiceRequest) GetSetSetting() *SetSettingRequest {
 	return nil
 }
 
-func (x *ServiceRequest) GetSetNodeState() *SetNodeStateRequest {
+func (x *ServiceRequest) GetSetNodeState() *tidemarkpb.SetNodeStateRequest {
 	if x != nil {
 		return x.SetNodeState
 	}
@@ -1712,14 +1444,14 @@ func (x *ServiceRequest) GetFinalizeVersion() uint32 {
 	return 0
 }
 
-func (x *ServiceRequest) GetPreSplit() *PreSplitRequest {
+func (x *ServiceRequest) GetPreSplit() *tidemarkpb.PreSplitRequest {
 	if x != nil {
 		return x.PreSplit
 	}
 	return nil
 }
 
-func (x *ServiceRequest) GetMoveReplica() *MoveReplicaRequest {
+func (x *ServiceRequest) GetMoveReplica() *tidemarkpb.MoveReplicaRequest {
 	if x != nil {
 		return x.MoveReplica
 	}
@@ -1740,33 +1472,25 @@ func (x *ServiceRequest) GetListUsages() bool {
 	return false
 }
 
-func (x *ServiceRequest) GetRowRequest() *tidemarkpb.Request {
-	if x != nil {
-		return x.RowRequest
-	}
-	return nil
-}
-
 type ServiceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// Set if the node does not run the service. The request had no effect.
-	Redirect     *Seed             `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	Feed         *Feed             `protobuf:"bytes,3,opt,name=feed,proto3" json:"feed,omitempty"`
-	NodeId       uint32            `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	FirstShardId uint64            `protobuf:"varint,5,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
-	PreSplit     *PreSplitProgress `protobuf:"bytes,6,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
+	Redirect     *Seed                        `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Feed         *Feed                        `protobuf:"bytes,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	NodeId       uint32                       `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	FirstShardId uint64                       `protobuf:"varint,5,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
+	PreSplit     *tidemarkpb.PreSplitResponse `protobuf:"bytes,6,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
 	// The nodes that reported recently.
-	Summaries     []*NodeSummary       `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	Usages        []*ShardUsage        `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
-	RowResponse   *tidemarkpb.Response `protobuf:"bytes,9,opt,name=row_response,json=rowResponse,proto3" json:"row_response,omitempty"`
+	Summaries     []*NodeSummary `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Usages        []*ShardUsage  `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1502,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1515,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -1829,7 +1553,7 @@ func (x *ServiceResponse) GetFirstShardId() uint64 {
 	return 0
 }
 
-func (x *ServiceResponse) GetPreSplit() *PreSplitProgress {
+func (x *ServiceResponse) GetPreSplit() *tidemarkpb.PreSplitResponse {
 	if x != nil {
 		return x.PreSplit
 	}
@@ -1846,13 +1570,6 @@ func (x *ServiceResponse) GetSummaries() []*NodeSummary {
 func (x *ServiceResponse) GetUsages() []*ShardUsage {
 	if x != nil {
 		return x.Usages
-	}
-	return nil
-}
-
-func (x *ServiceResponse) GetRowResponse() *tidemarkpb.Response {
-	if x != nil {
-		return x.RowResponse
 	}
 	return nil
 }
@@ -1875,7 +1592,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1604,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1617,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -1956,7 +1673,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +1685,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +1698,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2000,18 +1717,18 @@ func (x *LeadershipOffer) GetShards() []*ShardUsage {
 
 // AgentRequest is a call to any node. Exactly one field is set.
 type AgentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GetSummary    bool                   `protobuf:"varint,1,opt,name=get_summary,json=getSummary,proto3" json:"get_summary,omitempty"`
-	Order         *ShardOrder            `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	Offer         *LeadershipOffer       `protobuf:"bytes,3,opt,name=offer,proto3" json:"offer,omitempty"`
-	Drain         *DrainRequest          `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	GetSummary    bool                         `protobuf:"varint,1,opt,name=get_summary,json=getSummary,proto3" json:"get_summary,omitempty"`
+	Order         *ShardOrder                  `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	Offer         *LeadershipOffer             `protobuf:"bytes,3,opt,name=offer,proto3" json:"offer,omitempty"`
+	Drain         *tidemarkpb.DrainNodeRequest `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +1740,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +1753,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2060,65 +1777,11 @@ func (x *AgentRequest) GetOffer() *LeadershipOffer {
 	return nil
 }
 
-func (x *AgentRequest) GetDrain() *DrainRequest {
+func (x *AgentRequest) GetDrain() *tidemarkpb.DrainNodeRequest {
 	if x != nil {
 		return x.Drain
 	}
 	return nil
-}
-
-type DrainRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Drain even if stopping the node would cost a shard its quorum.
-	Force bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
-	// End the drain instead.
-	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DrainRequest) Reset() {
-	*x = DrainRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DrainRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DrainRequest) ProtoMessage() {}
-
-func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
-func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *DrainRequest) GetForce() bool {
-	if x != nil {
-		return x.Force
-	}
-	return false
-}
-
-func (x *DrainRequest) GetCancel() bool {
-	if x != nil {
-		return x.Cancel
-	}
-	return false
 }
 
 type AgentResponse struct {
@@ -2132,7 +1795,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +1807,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +1820,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -2185,7 +1848,7 @@ var File_internal_directory_directorypb_directory_proto protoreflect.FileDescrip
 
 const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	".internal/directory/directorypb/directory.proto\x12\x15tidemark.directory.v1\x1a\x17api/tidemarkpb/kv.proto\"\x84\x01\n" +
+	".internal/directory/directorypb/directory.proto\x12\x15tidemark.directory.v1\x1a\x1aapi/tidemarkpb/fleet.proto\x1a\x17api/tidemarkpb/kv.proto\"\x84\x01\n" +
 	"\bFounding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12:\n" +
@@ -2196,14 +1859,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xd6\x01\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcc\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\x126\n" +
-	"\x05state\x18\x05 \x01(\x0e2 .tidemark.directory.v1.NodeStateR\x05state\x12\x1f\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12,\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x16.tidemark.v1.NodeStateR\x05state\x12\x1f\n" +
 	"\vmax_version\x18\x06 \x01(\rR\n" +
 	"maxVersion\x12\x1b\n" +
 	"\tis_erased\x18\a \x01(\bR\bisErased\"3\n" +
@@ -2221,10 +1884,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x128\n" +
 	"\asetting\x18\x04 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12>\n" +
-	"\acluster\x18\x05 \x01(\v2$.tidemark.directory.v1.ClusterRecordR\acluster\"A\n" +
+	"\acluster\x18\x05 \x01(\v2$.tidemark.directory.v1.ClusterRecordR\acluster\"`\n" +
 	"\tCacheFile\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x06R\bsequence\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\"h\n" +
+	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\"h\n" +
 	"\x04Seed\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\"w\n" +
@@ -2287,11 +1950,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xe4\x02\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\x83\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\x12\x19\n" +
+	"service_id\x18\x01 \x01(\x06R\tserviceId\x127\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x127\n" +
 	"\x05hints\x18\x04 \x03(\v2!.tidemark.directory.v1.LeaderHintR\x05hints\x12#\n" +
 	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequence\x12#\n" +
@@ -2301,47 +1964,30 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"f\n" +
-	"\x13SetNodeStateRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x126\n" +
-	"\x05state\x18\x02 \x01(\x0e2 .tidemark.directory.v1.NodeStateR\x05state\"%\n" +
-	"\x0fPreSplitRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"p\n" +
-	"\x10PreSplitProgress\x12.\n" +
-	"\x13remaining_key_count\x18\x01 \x01(\rR\x11remainingKeyCount\x12,\n" +
-	"\x12moving_shard_count\x18\x02 \x01(\rR\x10movingShardCount\"o\n" +
-	"\x12MoveReplicaRequest\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
-	"\ffrom_node_id\x18\x02 \x01(\rR\n" +
-	"fromNodeId\x12\x1c\n" +
-	"\n" +
-	"to_node_id\x18\x03 \x01(\rR\btoNodeId\"\x92\x05\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xbd\x04\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
 	"\x14allocate_shard_count\x18\x03 \x01(\rR\x12allocateShardCount\x12I\n" +
 	"\vset_setting\x18\x04 \x01(\v2(.tidemark.directory.v1.SetSettingRequestR\n" +
-	"setSetting\x12P\n" +
-	"\x0eset_node_state\x18\x05 \x01(\v2*.tidemark.directory.v1.SetNodeStateRequestR\fsetNodeState\x12)\n" +
-	"\x10finalize_version\x18\x06 \x01(\rR\x0ffinalizeVersion\x12C\n" +
-	"\tpre_split\x18\a \x01(\v2&.tidemark.directory.v1.PreSplitRequestR\bpreSplit\x12L\n" +
-	"\fmove_replica\x18\b \x01(\v2).tidemark.directory.v1.MoveReplicaRequestR\vmoveReplica\x12%\n" +
+	"setSetting\x12F\n" +
+	"\x0eset_node_state\x18\x05 \x01(\v2 .tidemark.v1.SetNodeStateRequestR\fsetNodeState\x12)\n" +
+	"\x10finalize_version\x18\x06 \x01(\rR\x0ffinalizeVersion\x129\n" +
+	"\tpre_split\x18\a \x01(\v2\x1c.tidemark.v1.PreSplitRequestR\bpreSplit\x12B\n" +
+	"\fmove_replica\x18\b \x01(\v2\x1f.tidemark.v1.MoveReplicaRequestR\vmoveReplica\x12%\n" +
 	"\x0elist_summaries\x18\t \x01(\bR\rlistSummaries\x12\x1f\n" +
 	"\vlist_usages\x18\n" +
 	" \x01(\bR\n" +
-	"listUsages\x125\n" +
-	"\vrow_request\x18\v \x01(\v2\x14.tidemark.v1.RequestR\n" +
-	"rowRequest\"\xe1\x03\n" +
+	"listUsages\"\x9d\x03\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
 	"\x04feed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.FeedR\x04feed\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12$\n" +
-	"\x0efirst_shard_id\x18\x05 \x01(\x04R\ffirstShardId\x12D\n" +
-	"\tpre_split\x18\x06 \x01(\v2'.tidemark.directory.v1.PreSplitProgressR\bpreSplit\x12@\n" +
+	"\x0efirst_shard_id\x18\x05 \x01(\x04R\ffirstShardId\x12:\n" +
+	"\tpre_split\x18\x06 \x01(\v2\x1d.tidemark.v1.PreSplitResponseR\bpreSplit\x12@\n" +
 	"\tsummaries\x18\a \x03(\v2\".tidemark.directory.v1.NodeSummaryR\tsummaries\x129\n" +
-	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x128\n" +
-	"\frow_response\x18\t \x01(\v2\x15.tidemark.v1.ResponseR\vrowResponse\"\xcd\x01\n" +
+	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\"\xcd\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -2356,25 +2002,17 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
-	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xe1\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdb\x01\n" +
 	"\fAgentRequest\x12\x1f\n" +
 	"\vget_summary\x18\x01 \x01(\bR\n" +
 	"getSummary\x127\n" +
 	"\x05order\x18\x02 \x01(\v2!.tidemark.directory.v1.ShardOrderR\x05order\x12<\n" +
-	"\x05offer\x18\x03 \x01(\v2&.tidemark.directory.v1.LeadershipOfferR\x05offer\x129\n" +
-	"\x05drain\x18\x04 \x01(\v2#.tidemark.directory.v1.DrainRequestR\x05drain\"<\n" +
-	"\fDrainRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\xa5\x01\n" +
+	"\x05offer\x18\x03 \x01(\v2&.tidemark.directory.v1.LeadershipOfferR\x05offer\x123\n" +
+	"\x05drain\x18\x04 \x01(\v2\x1d.tidemark.v1.DrainNodeRequestR\x05drain\"\xa5\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +
 	"\asummary\x18\x02 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12,\n" +
-	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIds*{\n" +
-	"\tNodeState\x12\x15\n" +
-	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x1e\n" +
-	"\x1aNODE_STATE_DECOMMISSIONING\x10\x01\x12\x1d\n" +
-	"\x19NODE_STATE_DECOMMISSIONED\x10\x02\x12\x18\n" +
-	"\x14NODE_STATE_DESTROYED\x10\x03B<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
+	"\x12accepted_shard_ids\x18\x03 \x03(\x04R\x10acceptedShardIdsB<Z:github.com/wilvane/tidemark/internal/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -2388,92 +2026,88 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
-	(NodeState)(0),                     // 0: tidemark.directory.v1.NodeState
-	(*Founding)(nil),                   // 1: tidemark.directory.v1.Founding
-	(*Founder)(nil),                    // 2: tidemark.directory.v1.Founder
-	(*NodeRecord)(nil),                 // 3: tidemark.directory.v1.NodeRecord
-	(*Setting)(nil),                    // 4: tidemark.directory.v1.Setting
-	(*ClusterRecord)(nil),              // 5: tidemark.directory.v1.ClusterRecord
-	(*Record)(nil),                     // 6: tidemark.directory.v1.Record
-	(*CacheFile)(nil),                  // 7: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                       // 8: tidemark.directory.v1.Seed
-	(*Registration)(nil),               // 9: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                // 10: tidemark.directory.v1.NodeSummary
-	(*ShardUsage)(nil),                 // 11: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                 // 12: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),              // 13: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                     // 14: tidemark.directory.v1.Report
-	(*PeerLoad)(nil),                   // 15: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                // 16: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                       // 17: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),          // 18: tidemark.directory.v1.SetSettingRequest
-	(*SetNodeStateRequest)(nil),        // 19: tidemark.directory.v1.SetNodeStateRequest
-	(*PreSplitRequest)(nil),            // 20: tidemark.directory.v1.PreSplitRequest
-	(*PreSplitProgress)(nil),           // 21: tidemark.directory.v1.PreSplitProgress
-	(*MoveReplicaRequest)(nil),         // 22: tidemark.directory.v1.MoveReplicaRequest
-	(*ServiceRequest)(nil),             // 23: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),            // 24: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                 // 25: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),            // 26: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),               // 27: tidemark.directory.v1.AgentRequest
-	(*DrainRequest)(nil),               // 28: tidemark.directory.v1.DrainRequest
-	(*AgentResponse)(nil),              // 29: tidemark.directory.v1.AgentResponse
-	(*tidemarkpb.ShardDescriptor)(nil), // 30: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Route)(nil),           // 31: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),     // 32: tidemark.v1.NodeAddress
-	(*tidemarkpb.Request)(nil),         // 33: tidemark.v1.Request
-	(*tidemarkpb.Error)(nil),           // 34: tidemark.v1.Error
-	(*tidemarkpb.Response)(nil),        // 35: tidemark.v1.Response
+	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
+	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
+	(*NodeRecord)(nil),                     // 2: tidemark.directory.v1.NodeRecord
+	(*Setting)(nil),                        // 3: tidemark.directory.v1.Setting
+	(*ClusterRecord)(nil),                  // 4: tidemark.directory.v1.ClusterRecord
+	(*Record)(nil),                         // 5: tidemark.directory.v1.Record
+	(*CacheFile)(nil),                      // 6: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 7: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 8: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 9: tidemark.directory.v1.NodeSummary
+	(*ShardUsage)(nil),                     // 10: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 11: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 12: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 13: tidemark.directory.v1.Report
+	(*PeerLoad)(nil),                       // 14: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 15: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 16: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 17: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 18: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 19: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 20: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 21: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 22: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 23: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 24: tidemark.v1.NodeState
+	(*tidemarkpb.ShardDescriptor)(nil),     // 25: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Route)(nil),               // 26: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 27: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 28: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 29: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 30: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 31: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 32: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 33: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
-	2,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	0,  // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.directory.v1.NodeState
-	3,  // 2: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	30, // 3: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
-	4,  // 4: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
-	5,  // 5: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	31, // 6: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	32, // 7: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	8,  // 8: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	10, // 9: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	30, // 10: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	12, // 11: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	11, // 12: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	13, // 13: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	12, // 14: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	16, // 15: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	15, // 16: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	4,  // 17: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	0,  // 18: tidemark.directory.v1.SetNodeStateRequest.state:type_name -> tidemark.directory.v1.NodeState
-	14, // 19: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	3,  // 20: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	18, // 21: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	19, // 22: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.directory.v1.SetNodeStateRequest
-	20, // 23: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.directory.v1.PreSplitRequest
-	22, // 24: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.directory.v1.MoveReplicaRequest
-	33, // 25: tidemark.directory.v1.ServiceRequest.row_request:type_name -> tidemark.v1.Request
-	34, // 26: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	8,  // 27: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	17, // 28: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	21, // 29: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.directory.v1.PreSplitProgress
-	10, // 30: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	11, // 31: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	35, // 32: tidemark.directory.v1.ServiceResponse.row_response:type_name -> tidemark.v1.Response
-	15, // 33: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	11, // 34: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	25, // 35: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	26, // 36: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	28, // 37: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.directory.v1.DrainRequest
-	34, // 38: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	10, // 39: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
+	24, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	2,  // 2: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
+	25, // 3: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	3,  // 4: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
+	4,  // 5: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
+	5,  // 6: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	26, // 7: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	27, // 8: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	7,  // 9: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	9,  // 10: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	25, // 11: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	11, // 12: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	10, // 13: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	12, // 14: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	5,  // 15: tidemark.directory.v1.Feed.records:type_name -> tidemark.directory.v1.Record
+	11, // 16: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	15, // 17: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	14, // 18: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	3,  // 19: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	13, // 20: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 21: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	17, // 22: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	28, // 23: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	29, // 24: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	30, // 25: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	31, // 26: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	7,  // 27: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	16, // 28: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	32, // 29: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	9,  // 30: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	10, // 31: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	14, // 32: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	10, // 33: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	20, // 34: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	21, // 35: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	33, // 36: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	31, // 37: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	9,  // 38: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -2486,14 +2120,13 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   29,
+			NumEnums:      0,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_directory_directorypb_directory_proto_goTypes,
 		DependencyIndexes: file_internal_directory_directorypb_directory_proto_depIdxs,
-		EnumInfos:         file_internal_directory_directorypb_directory_proto_enumTypes,
 		MessageInfos:      file_internal_directory_directorypb_directory_proto_msgTypes,
 	}.Build()
 	File_internal_directory_directorypb_directory_proto = out.File

@@ -1,0 +1,269 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// The cluster's mean lags a node's own load by one report, so a split by load waits this many runs.
+	hotRunCount   = 2
+	stuckRunCount = 4
+	// A split whose colder half gets less than this share of the requests did not divide the load.
+	minEffectiveSplitShare = 0.05
+	minSplitBackoff        = 2 * time.Second
+	maxSplitBackoff        = 2 * time.Minute
+	sizeSplitInterval      = 10 * time.Second
+	maxActiveSplitCount    = 8
+)
+
+// balancer splits the shards that this node leads, and trades leaderships with its peers.
+type balancer struct {
+	*Directory
+	clusterLoad *directorypb.ClusterLoad
+	peerLoads   []*directorypb.PeerLoad
+	// splitting holds the shards with a split in progress.
+	splitting map[identity.ShardID]bool
+	// nextSizeSplitTimes delays the next attempt on a shard that was, or could not be, split by size.
+	nextSizeSplitTimes map[identity.ShardID]time.Duration
+	// hotRuns and stuckRuns count consecutive runs with each reason to split by load.
+	hotRuns, stuckRuns int
+	// recentSplits holds the halves of splits by load that are not measured yet. Ascending keys put
+	// all load on the upper half, and shards never merge, so such splits back off.
+	recentSplits      [][2]identity.ShardID
+	loadSplitBackoff  time.Duration
+	nextLoadSplitTime time.Duration
+}
+
+func newBalancer(directory *Directory) *balancer {
+	return &balancer{Directory: directory, splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{}}
+}
+
+func (balancer *balancer) observeLoads(feed *directorypb.Feed) {
+	balancer.clusterLoad, balancer.peerLoads = feed.ClusterLoad, feed.PeerLoads
+}
+
+func (balancer *balancer) getMeanLoad() placement.LeaderLoad {
+	return placement.LeaderLoad{LeaderCount: balancer.clusterLoad.GetMeanLeaderCount(), RequestRate: balancer.clusterLoad.GetMeanRequestRate()}
+}
+
+func convertPeerLoad(load *directorypb.PeerLoad) placement.LeaderLoad {
+	return placement.LeaderLoad{LeaderCount: float64(load.GetLeaderCount()), RequestRate: float64(load.GetRequestRate())}
+}
+
+// run follows each measurement.
+func (balancer *balancer) run() {
+	shards := slices.DeleteFunc(balancer.options.Store.ListReplicas(), func(replica store.ReplicaInfo) bool {
+		shardID := replica.Descriptor.GetShardID()
+		return !replica.IsLeader || shardID == identity.DirectoryShardID || balancer.splitting[shardID] ||
+			!balancer.meter.isMeasured(shardID) || placement.IsChanging(replica.Descriptor)
+	})
+	balancer.splitBySize(shards)
+	if balancer.options.Tuning.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
+		return
+	}
+	balancer.checkRecentSplits()
+	transfers := balancer.planTransfers(shards)
+	balancer.offerTransfers(transfers)
+	shards = slices.DeleteFunc(shards, func(replica store.ReplicaInfo) bool {
+		return slices.ContainsFunc(transfers, func(transfer placement.Transfer) bool { return transfer.ShardID == replica.Descriptor.GetShardID() })
+	})
+	balancer.splitByLoad(shards, len(transfers) > 0)
+}
+
+func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
+	now, tuning := balancer.options.Loop.GetMonotonicTime(), balancer.options.Tuning
+	maps.DeleteFunc(balancer.nextSizeSplitTimes, func(_ identity.ShardID, next time.Duration) bool { return next <= now })
+	for _, replica := range shards {
+		shardID := replica.Descriptor.GetShardID()
+		isTooLarge := uint64(replica.Bytes) > tuning.SplitBytes || (!tuning.DisableBalancing &&
+			placement.IsTooLargeToBalance(uint64(replica.Bytes), balancer.clusterLoad.GetMeanBytes(), int(balancer.clusterLoad.GetNodeCount())))
+		if _, mustWait := balancer.nextSizeSplitTimes[shardID]; !isTooLarge || mustWait || len(balancer.splitting) >= maxActiveSplitCount {
+			continue
+		}
+		balancer.nextSizeSplitTimes[shardID], balancer.splitting[shardID] = now+sizeSplitInterval, true
+		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
+			delete(balancer.splitting, shardID)
+			if len(key) > 0 {
+				balancer.splitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
+			}
+		})
+	}
+}
+
+func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, hasTransfers bool) {
+	mean := balancer.getMeanLoad()
+	var hotShardIDs []identity.ShardID
+	var busiestID identity.ShardID
+	for _, replica := range shards {
+		shardID := replica.Descriptor.GetShardID()
+		rate := balancer.meter.getRequestRate(shardID)
+		if placement.IsHotShard(rate, mean) {
+			hotShardIDs = append(hotShardIDs, shardID)
+		}
+		if rate > balancer.meter.getRequestRate(busiestID) {
+			busiestID = shardID
+		}
+	}
+	balancer.hotRuns++
+	if len(hotShardIDs) == 0 {
+		balancer.hotRuns = 0
+	}
+	balancer.stuckRuns++
+	if hasTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean, balancer.meter.getRequestRate(busiestID)) {
+		balancer.stuckRuns = 0
+	}
+	switch {
+	case balancer.options.Loop.GetMonotonicTime() < balancer.nextLoadSplitTime:
+	case balancer.hotRuns >= hotRunCount:
+		for _, shardID := range hotShardIDs {
+			balancer.splitAtLoadMedian(shardID)
+		}
+	case balancer.stuckRuns >= stuckRunCount:
+		balancer.stuckRuns = 0
+		balancer.splitAtLoadMedian(busiestID)
+	}
+}
+
+func (balancer *balancer) splitAtLoadMedian(shardID identity.ShardID) {
+	key := balancer.options.Store.GetLoadSplitKey(shardID)
+	if len(key) == 0 {
+		return
+	}
+	balancer.splitShard(shardID, [][]byte{key}, "load", func(childIDs []identity.ShardID, failure *pb.Error) {
+		if failure == nil {
+			balancer.recentSplits = append(balancer.recentSplits, [2]identity.ShardID{shardID, childIDs[0]})
+		}
+	})
+}
+
+func (balancer *balancer) checkRecentSplits() {
+	meter := balancer.meter
+	for _, halves := range balancer.recentSplits {
+		if !meter.isMeasured(halves[0]) || !meter.isMeasured(halves[1]) {
+			continue
+		}
+		lower, upper := meter.getRequestRate(halves[0]), meter.getRequestRate(halves[1])
+		if min(lower, upper) >= minEffectiveSplitShare*(lower+upper) {
+			balancer.loadSplitBackoff = 0
+			continue
+		}
+		balancer.loadSplitBackoff = min(max(2*balancer.loadSplitBackoff, minSplitBackoff), maxSplitBackoff)
+		balancer.nextLoadSplitTime = balancer.options.Loop.GetMonotonicTime() + balancer.loadSplitBackoff
+	}
+	balancer.recentSplits = nil
+}
+
+// splitShard allocates shard IDs and splits a shard that this node leads.
+func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, reason string, done func([]identity.ShardID, *pb.Error)) {
+	if balancer.splitting[shardID] {
+		done(nil, newUnavailableError("shard %d is already splitting", shardID))
+		return
+	}
+	balancer.splitting[shardID] = true
+	request := &directorypb.ServiceRequest{AllocateShardCount: uint32(len(keys))}
+	balancer.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
+		if response.Error != nil {
+			delete(balancer.splitting, shardID)
+			done(nil, response.Error)
+			return
+		}
+		childIDs := make([]identity.ShardID, len(keys))
+		for index := range childIDs {
+			childIDs[index] = identity.ShardID(response.FirstShardId) + identity.ShardID(index)
+		}
+		balancer.options.Store.Split(shardID, keys, childIDs, func(failure *pb.Error) {
+			delete(balancer.splitting, shardID)
+			if failure == nil {
+				balancer.stats.SplitCount++
+				balancer.meter.recordSplit(shardID, childIDs)
+				balancer.options.Logger.Info("split shard", "shard", shardID, "reason", reason, "first_child", childIDs[0], "child_count", len(childIDs))
+			}
+			done(childIDs, failure)
+		})
+	})
+}
+
+func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
+	own, mean := balancer.meter.load, balancer.getMeanLoad()
+	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
+	for _, peer := range balancer.peerLoads {
+		node, load := identity.NodeID(peer.NodeId), convertPeerLoad(peer)
+		if balancer.options.Liveness.CanLead(node) && placement.ShouldTransfer(own, load, mean, 0) {
+			peerLoads[node] = load
+		}
+	}
+	if len(peerLoads) == 0 {
+		return nil
+	}
+	var leaderships []placement.Leadership
+	for _, replica := range shards {
+		if shardID := replica.Descriptor.GetShardID(); !balancer.splitting[shardID] {
+			leaderships = append(leaderships, placement.Leadership{
+				ShardID: shardID, RequestRate: balancer.meter.getRequestRate(shardID), Candidates: placement.GetVoters(replica.Descriptor),
+			})
+		}
+	}
+	// Idle shards are equal, and a fixed order would offer the same refused ones every time.
+	balancer.options.Random.Shuffle(len(leaderships), func(left, right int) {
+		leaderships[left], leaderships[right] = leaderships[right], leaderships[left]
+	})
+	return placement.PlanTransfers(own, mean, peerLoads, leaderships)
+}
+
+// offerTransfers offers to one peer at a time, so that each offer states this node's load after
+// the transfers before it.
+func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
+	if len(transfers) == 0 {
+		return
+	}
+	target, load := transfers[0].Target, balancer.meter.load
+	offer := &directorypb.LeadershipOffer{Source: &directorypb.PeerLoad{LeaderCount: uint32(load.LeaderCount), RequestRate: float32(load.RequestRate)}}
+	var remaining []placement.Transfer
+	for _, transfer := range transfers {
+		if transfer.Target == target {
+			offer.Shards = append(offer.Shards, &directorypb.ShardUsage{ShardId: uint64(transfer.ShardID), RequestRate: float32(transfer.RequestRate)})
+		} else {
+			remaining = append(remaining, transfer)
+		}
+	}
+	balancer.callAgent(target, &directorypb.AgentRequest{Offer: offer}, time.Second, func(response *directorypb.AgentResponse) {
+		for _, shardID := range response.AcceptedShardIds {
+			if balancer.options.Store.TransferLeader(identity.ShardID(shardID), target) == nil {
+				balancer.stats.TransferCount++
+				balancer.meter.remove(identity.ShardID(shardID))
+			}
+		}
+		if response.Error == nil {
+			balancer.offerTransfers(remaining)
+		}
+	})
+}
+
+func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
+	options := &balancer.options
+	if !options.Liveness.CanLead(options.NodeID) {
+		return nil
+	}
+	isVerified := map[uint64]bool{}
+	for _, replica := range options.Store.ListReplicas() {
+		isVerified[replica.Descriptor.GetId()] = replica.IsVerified
+	}
+	source := convertPeerLoad(offer.Source)
+	for _, usage := range offer.Shards {
+		rate := float64(usage.RequestRate)
+		if isVerified[usage.ShardId] && placement.ShouldTransfer(source, balancer.meter.load, balancer.getMeanLoad(), rate) {
+			source.Add(-1, rate)
+			balancer.meter.expectLeadership(identity.ShardID(usage.ShardId), rate)
+			acceptedIDs = append(acceptedIDs, usage.ShardId)
+		}
+	}
+	return acceptedIDs
+}

@@ -1,0 +1,142 @@
+package directory
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+)
+
+const (
+	attemptTimeout = 3 * time.Second
+	// callTimeout ends the retries of one call.
+	callTimeout = 10 * time.Second
+	minBackoff  = 5 * time.Millisecond
+	maxBackoff  = time.Second
+	// After this many failures, every second attempt asks a random node where the directory went.
+	knownReplicaAttemptCount = 6
+)
+
+var (
+	serviceMethod = rpc.NewMethod[directorypb.ServiceRequest, directorypb.ServiceResponse](32)
+	agentMethod   = rpc.NewMethod[directorypb.AgentRequest, directorypb.AgentResponse](33)
+)
+
+func newUnavailableError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
+}
+
+func newInvalidError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+// leaderCall repeats a request until a shard's leader answers it or the deadline passes.
+type leaderCall struct {
+	directory    *Directory
+	deadline     time.Duration
+	retry        routing.Retry
+	attemptCount int
+}
+
+func (directory *Directory) newLeaderCall(timeout time.Duration) *leaderCall {
+	return &leaderCall{directory: directory, deadline: directory.options.Loop.GetMonotonicTime() + timeout}
+}
+
+// scheduleRetry reports whether it scheduled attempt.
+func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
+	options := &call.directory.options
+	call.retry.RecordFailure(failure)
+	backoff := min(minBackoff<<min(call.attemptCount, 16), maxBackoff)
+	backoff -= time.Duration(options.Random.Int64N(int64(backoff / 2)))
+	call.attemptCount++
+	if options.Loop.GetMonotonicTime()+backoff > call.deadline {
+		return false
+	}
+	options.Loop.Schedule(backoff, attempt)
+	return true
+}
+
+// callService sends an idempotent request to the service. The response is never nil.
+func (directory *Directory) callService(request *directorypb.ServiceRequest, timeout time.Duration, done func(*directorypb.ServiceResponse)) {
+	call := directory.newLeaderCall(timeout)
+	var attempt func()
+	attempt = func() {
+		node := call.selectServiceNode()
+		serviceMethod.Call(directory.options.Endpoint, node, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
+			var failure *pb.Error
+			switch {
+			case err != nil:
+				failure = routing.NewTransportError(node, err, false)
+			case response.Redirect != nil:
+				directory.ObserveSeed(response.Redirect)
+				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node)
+			default:
+				done(response)
+				return
+			}
+			if !call.scheduleRetry(failure, attempt) {
+				done(&directorypb.ServiceResponse{Error: newUnavailableError("the directory shard is unavailable: %s", failure.Message)})
+			}
+		})
+	}
+	attempt()
+}
+
+func (call *leaderCall) selectServiceNode() identity.NodeID {
+	directory := call.directory
+	options := &directory.options
+	if directory.service != nil {
+		return options.NodeID
+	}
+	nodes := directory.catalog.nodeIDs
+	if call.attemptCount >= knownReplicaAttemptCount && call.attemptCount%2 == 1 && len(nodes) > 0 {
+		return nodes[options.Random.IntN(len(nodes))]
+	}
+	if node := call.retry.SelectNode(options.DirectoryRoutes.Find(nil), options.Liveness.IsLive); node != 0 {
+		return node
+	}
+	return options.NodeID
+}
+
+// callAgent makes one attempt. The response is never nil.
+func (directory *Directory) callAgent(node identity.NodeID, request *directorypb.AgentRequest, timeout time.Duration, done func(*directorypb.AgentResponse)) {
+	agentMethod.Call(directory.options.Endpoint, node, request, timeout, func(response *directorypb.AgentResponse, err error) {
+		if err != nil {
+			response = &directorypb.AgentResponse{Error: routing.NewTransportError(node, err, false)}
+		}
+		for _, route := range response.Error.GetRoutes() {
+			directory.publishRoute(route)
+		}
+		done(response)
+	})
+}
+
+func (directory *Directory) handleServiceRequest(_ identity.NodeID, request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
+	if directory.service == nil {
+		respond(&directorypb.ServiceResponse{Redirect: directory.GetSeed()})
+		return
+	}
+	directory.service.handleRequest(request, respond)
+}
+
+func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *directorypb.AgentRequest, respond func(*directorypb.AgentResponse)) {
+	respondWithError := func(failure *pb.Error) { respond(&directorypb.AgentResponse{Error: failure}) }
+	switch {
+	case request.GetSummary:
+		respond(&directorypb.AgentResponse{Summary: directory.makeSummary(directory.options.Store.ListReplicas())})
+	case request.Order != nil:
+		directory.executeOrder(request.Order, respondWithError)
+	case request.Offer != nil:
+		respond(&directorypb.AgentResponse{AcceptedShardIds: directory.balancer.acceptOffer(request.Offer)})
+	case request.Drain.GetCancel():
+		directory.setDraining(false)
+		respondWithError(nil)
+	case request.Drain != nil:
+		directory.Drain(request.Drain.Force, respondWithError)
+	default:
+		respondWithError(newInvalidError("node %d does not support the request", directory.options.NodeID))
+	}
+}

@@ -1,0 +1,300 @@
+// Package directory keeps the cluster's metadata (nodes, shard descriptors, settings and the
+// erasure watermark) and carries out placement.
+//
+// The leader of the directory shard runs the service, which stores the records as rows of that
+// shard and plans moves. Every node runs an agent, which reports to the service, follows its change
+// feed, and splits and transfers the shards that the node leads. Nothing here is on the path of a
+// read or write. All methods and callbacks run on the node's loop.
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// Options configures a node's Directory.
+type Options struct {
+	ClusterID     identity.ClusterID
+	NodeID        identity.NodeID
+	Address, Zone string
+	// Founding is set on a founder's first start, and Seed on every start of a node that joined.
+	Founding      *Founding
+	Seed          *Seed
+	Tuning        Tuning
+	DataDirectory string
+
+	Loop      env.Loop
+	Executor  env.Executor
+	FS        env.FS
+	Clock     *hlc.Clock
+	Transport transport.Transport
+	Endpoint  *rpc.Endpoint
+	Liveness  *liveness.Monitor
+	Store     *store.Store
+	// Routes receives the routes of the data shards, and DirectoryRoutes that of the directory shard.
+	Routes, DirectoryRoutes *routing.Cache
+	Random                  *rand.Rand
+	Logger                  *slog.Logger
+	// OnFailure stops a node that must not run in this cluster.
+	OnFailure func(error)
+}
+
+// Stats counts the work of a node's agent, and of the service while the node runs it.
+type Stats struct {
+	ReportCount, FailedReportCount, ReceivedRecordCount uint64
+	SplitCount, TransferCount                           uint64
+	ServedReportCount, SentRecordCount, WriteCount      uint64
+	StartedMoveCount                                    uint64
+	ActiveMoveCount                                     int
+	IsLeader                                            bool
+}
+
+// Directory is one node's agent, and its view of the cluster's metadata.
+type Directory struct {
+	options Options
+	// catalog has every record up to sequence, and possibly founding records, whose sequence is zero.
+	catalog  *catalog
+	sequence uint64
+	// hints holds the leaders that the current service has announced.
+	hints map[identity.ShardID]*directorypb.LeaderHint
+	// seedAddresses holds the addresses of nodes that the catalog may lack.
+	seedAddresses map[identity.NodeID]string
+	watchers      map[string][]func(value []byte)
+	isDraining    bool
+
+	cacheFile *cacheFile
+	reporter  *reporter
+	meter     *usageMeter
+	balancer  *balancer
+	// service is nil unless this node leads the directory shard.
+	service *service
+	stats   Stats
+}
+
+// Open loads the node's copy of the records into the routing caches and the transport, and starts
+// the agent once the loop runs. It blocks on I/O.
+func Open(options Options) (*Directory, error) {
+	options.Tuning = options.Tuning.applyDefaults()
+	directory := &Directory{
+		options:       options,
+		catalog:       newCatalog(),
+		hints:         map[identity.ShardID]*directorypb.LeaderHint{},
+		seedAddresses: map[identity.NodeID]string{},
+		watchers:      map[string][]func([]byte){},
+		meter:         newUsageMeter(options.Loop),
+	}
+	directory.cacheFile = &cacheFile{directory: directory}
+	directory.reporter = newReporter(directory)
+	directory.balancer = newBalancer(directory)
+
+	cached, err := directory.cacheFile.read()
+	if errors.Is(err, errDamagedCache) {
+		options.Logger.Warn("fetching the directory's records again", "error", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if cached == nil && options.Founding != nil {
+		cached = &directorypb.CacheFile{Records: makeFoundingRecords(options.Founding)}
+		if err := directory.cacheFile.write(cached); err != nil {
+			return nil, err
+		}
+	}
+	directory.sequence = cached.GetSequence()
+	for _, record := range cached.GetRecords() {
+		directory.catalog.put(record)
+		directory.publishLocation(record)
+	}
+	if err := directory.checkMembership(); err != nil {
+		return nil, err
+	}
+	directory.ObserveSeed(options.Seed)
+
+	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
+	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
+	options.Store.Subscribe(store.Observer{
+		OnRoute:          directory.observeLocalRoute,
+		OnLeaderState:    func(shardID identity.ShardID, _ *shard.State) { directory.startService(shardID) },
+		OnLeadershipLost: directory.stopService,
+	})
+	options.Loop.Post(func() {
+		directory.applyClusterState()
+		directory.reporter.runTick()
+	})
+	return directory, nil
+}
+
+// ObserveSeed tells the node where the directory shard is. seed may be nil or stale.
+func (directory *Directory) ObserveSeed(seed *Seed) {
+	for _, address := range seed.GetAddresses() {
+		// The catalog's address stands while the service confirms it.
+		node := identity.NodeID(address.NodeId)
+		if directory.catalog.getNode(node) == nil || directory.reporter.hasFailed {
+			directory.seedAddresses[node] = address.Address
+			directory.options.Transport.SetAddress(node, address.Address)
+		}
+	}
+	directory.publishRoute(seed.GetRoute())
+}
+
+// GetSeed returns where this node believes the directory shard to be.
+func (directory *Directory) GetSeed() *Seed {
+	seed := &Seed{Route: directory.options.DirectoryRoutes.Find(nil)}
+	for _, replica := range seed.Route.GetShard().GetReplicas() {
+		if address := directory.GetAddress(replica.GetNode()); address != "" {
+			seed.Addresses = append(seed.Addresses, &pb.NodeAddress{NodeId: uint32(replica.GetNode()), Address: address})
+		}
+	}
+	return seed
+}
+
+// GetAddress returns the address of node, or "" if it is unknown.
+func (directory *Directory) GetAddress(node identity.NodeID) string {
+	if node == directory.options.NodeID {
+		return directory.options.Address
+	}
+	if record := directory.catalog.getNode(node); record != nil {
+		return record.Address
+	}
+	return directory.seedAddresses[node]
+}
+
+// GetNode returns the immutable record of node, or nil.
+func (directory *Directory) GetNode(node identity.NodeID) *directorypb.NodeRecord {
+	return directory.catalog.getNode(node)
+}
+
+// ListNodes returns the immutable records of all nodes in ID order, removed ones included.
+func (directory *Directory) ListNodes() []*directorypb.NodeRecord {
+	return directory.catalog.listNodes()
+}
+
+// GetRoute returns the newest known route of a shard, or nil.
+func (directory *Directory) GetRoute(shardID identity.ShardID) *pb.Route {
+	descriptor := directory.catalog.getShard(shardID)
+	if descriptor == nil {
+		return nil
+	}
+	if route := directory.getRoutingCache(shardID).Find(descriptor.Start); route.GetShard().GetShardID() == shardID {
+		return route
+	}
+	return &pb.Route{Shard: descriptor}
+}
+
+// IsSynced reports whether the node has received all records at least once since it started.
+func (directory *Directory) IsSynced() bool { return directory.reporter.isSynced }
+
+// IsLeader reports whether this node runs the service.
+func (directory *Directory) IsLeader() bool { return directory.service != nil }
+
+// GetClusterVersion returns the finalized cluster version.
+func (directory *Directory) GetClusterVersion() uint32 {
+	return max(directory.catalog.getCluster().GetVersion(), initialVersion)
+}
+
+// GetErasedThrough returns a timestamp such that no file on any node holds a version that is
+// hidden or shadowed at it.
+func (directory *Directory) GetErasedThrough() hlc.Timestamp {
+	return hlc.Timestamp(directory.catalog.getCluster().GetErasedThrough())
+}
+
+// GetStats returns the current counters.
+func (directory *Directory) GetStats() Stats {
+	stats := directory.stats
+	if directory.service != nil {
+		stats.IsLeader, stats.ActiveMoveCount = true, len(directory.service.mover.moves)
+	}
+	return stats
+}
+
+// applyRecord adds a record from the change feed.
+func (directory *Directory) applyRecord(record *directorypb.Record) {
+	directory.catalog.put(record)
+	directory.sequence = record.Sequence
+	directory.publishLocation(record)
+	switch {
+	case record.Shard != nil:
+		directory.options.Store.ObserveDescriptor(record.Shard)
+		directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.shardIDs)))
+	case record.Setting != nil:
+		for _, watcher := range directory.watchers[record.Setting.Name] {
+			watcher(record.Setting.Value)
+		}
+		directory.cacheFile.scheduleWrite(0)
+	case record.Node != nil:
+		directory.cacheFile.scheduleWrite(nodeWriteDelay)
+	case record.Cluster.GetVersion() != directory.cacheFile.clusterVersion:
+		directory.cacheFile.scheduleWrite(0)
+	}
+}
+
+func (directory *Directory) publishLocation(record *directorypb.Record) {
+	if record.Node != nil {
+		directory.options.Transport.SetAddress(identity.NodeID(record.Node.Id), record.Node.Address)
+	}
+	if record.Shard != nil {
+		directory.publishShard(record.Shard.GetShardID())
+	}
+}
+
+// publishShard combines a shard's descriptor and leader hint, which arrive in either order.
+func (directory *Directory) publishShard(shardID identity.ShardID) {
+	hint := directory.hints[shardID]
+	directory.publishRoute(&pb.Route{Shard: directory.catalog.getShard(shardID), LeaderNodeId: hint.GetNodeId(), Term: hint.GetTerm()})
+}
+
+func (directory *Directory) publishRoute(route *pb.Route) {
+	directory.getRoutingCache(route.GetShard().GetShardID()).Update(route)
+}
+
+func (directory *Directory) getRoutingCache(shardID identity.ShardID) *routing.Cache {
+	if shardID == identity.DirectoryShardID {
+		return directory.options.DirectoryRoutes
+	}
+	return directory.options.Routes
+}
+
+// applyClusterState acts on the cluster version and on this node's own record.
+func (directory *Directory) applyClusterState() {
+	if err := directory.checkMembership(); err != nil {
+		directory.options.OnFailure(err)
+		return
+	}
+	directory.options.Store.SetClusterVersion(directory.GetClusterVersion())
+	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
+}
+
+func (directory *Directory) checkMembership() error {
+	options := &directory.options
+	if version := directory.GetClusterVersion(); version > options.Tuning.MaxVersion {
+		return fmt.Errorf("cluster version %d is above this binary's maximum %d: upgrade the binary", version, options.Tuning.MaxVersion)
+	}
+	if directory.GetNode(options.NodeID).GetState() == pb.NodeState_NODE_STATE_DESTROYED {
+		return fmt.Errorf("the disk of node %d was declared destroyed, and may hold rows that were reported erased: "+
+			"delete %s, and start the node again to join with a new ID", options.NodeID, options.DataDirectory)
+	}
+	return nil
+}
+
+// IsActive reports whether a node may hold replicas.
+func IsActive(node *directorypb.NodeRecord) bool {
+	return node.GetState() == pb.NodeState_NODE_STATE_ACTIVE
+}
+
+// IsRemoved reports whether a node is no longer expected to run.
+func IsRemoved(node *directorypb.NodeRecord) bool {
+	return node.GetState() >= pb.NodeState_NODE_STATE_DECOMMISSIONED
+}

@@ -1,0 +1,96 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	drainTimeout      = 5 * time.Second
+	drainPollInterval = 10 * time.Millisecond
+)
+
+// DrainNode calls Drain on a node, or ends its drain.
+func (directory *Directory) DrainNode(request *pb.DrainNodeRequest, done func(*pb.Error)) {
+	node := identity.NodeID(request.NodeId)
+	if directory.GetNode(node) == nil {
+		done(newInvalidError("node %d does not exist", node))
+		return
+	}
+	directory.callAgent(node, &directorypb.AgentRequest{Drain: request}, callTimeout, func(response *directorypb.AgentResponse) {
+		done(response.Error)
+	})
+}
+
+// Drain moves this node's leaderships away, and keeps them away until the process ends. Unless
+// force is set, it refuses if a shard would have no quorum without this node. done runs once
+// no leadership is left that another node could take, or with an error after 5 seconds.
+func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
+	options := &directory.options
+	wasDraining := directory.isDraining
+	if force {
+		directory.setDraining(true)
+		directory.waitForDrain(options.Loop.GetMonotonicTime()+drainTimeout, done)
+		return
+	}
+	// Summaries show the flag before this node asks for its peers', so that of two concurrent drains
+	// at least one sees the other.
+	directory.isDraining = true
+	directory.collectSummaries(listPeers(options.Store.ListReplicas(), options.NodeID), func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
+		if failure := directory.checkQuorums(summaries); failure != nil {
+			directory.setDraining(wasDraining)
+			done(failure)
+			return
+		}
+		directory.Drain(true, done)
+	})
+}
+
+func (directory *Directory) setDraining(isDraining bool) {
+	directory.isDraining = isDraining
+	directory.applyClusterState()
+}
+
+// checkQuorums fails if the peers in summaries are not enough for some local shard.
+func (directory *Directory) checkQuorums(summaries map[identity.NodeID]*directorypb.NodeSummary) *pb.Error {
+	for _, replica := range directory.options.Store.ListReplicas() {
+		descriptor := replica.Descriptor
+		var missingNodes []identity.NodeID
+		hasQuorum := descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+			summary := summaries[id.GetNode()]
+			isHealthy := summary != nil && !summary.IsDraining && !slices.Contains(summary.UnverifiedShardIds, descriptor.Id)
+			if !isHealthy && id.GetNode() != directory.options.NodeID {
+				missingNodes = append(missingNodes, id.GetNode())
+			}
+			return isHealthy
+		})
+		if !hasQuorum && descriptor.FindReplica(directory.options.NodeID).IsVoter() {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+				"without node %d, shard %d has no quorum; its other voters that are down, draining or catching up: %v",
+				directory.options.NodeID, descriptor.Id, missingNodes)
+		}
+	}
+	return nil
+}
+
+func (directory *Directory) waitForDrain(deadline time.Duration, done func(*pb.Error)) {
+	options := &directory.options
+	remaining := slices.DeleteFunc(options.Store.ListReplicas(), func(replica store.ReplicaInfo) bool {
+		return !replica.IsLeader || !slices.ContainsFunc(replica.Descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
+			return peer.IsVoter() && options.Liveness.CanLead(peer.GetNode())
+		})
+	})
+	switch {
+	case len(remaining) == 0:
+		done(nil)
+	case options.Loop.GetMonotonicTime() >= deadline:
+		done(newUnavailableError("node %d still leads %d shards after %v, such as shard %d", options.NodeID, len(remaining), drainTimeout, remaining[0].Descriptor.Id))
+	default:
+		options.Loop.Schedule(drainPollInterval, func() { directory.waitForDrain(deadline, done) })
+	}
+}

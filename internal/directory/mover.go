@@ -1,0 +1,269 @@
+package directory
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
+)
+
+const (
+	// idlePlanInterval separates plans while nothing moves.
+	idlePlanInterval = time.Second
+	// balanceDelay is how long an imbalance lasts before replicas move because of it.
+	balanceDelay = 5 * time.Second
+	// orderRepeatDelay is how long an accepted order may go without a new descriptor.
+	orderRepeatDelay = 3 * time.Second
+	pinDuration      = time.Hour
+	// preSplitTimeout ends a pre-split whose caller has stopped asking for its progress.
+	preSplitTimeout = 30 * time.Second
+	// A node with less than this fraction of its disk free receives no replicas.
+	minFreeDiskFraction = 0.05
+)
+
+// sentOrder is the latest order for a shard.
+type sentOrder struct {
+	generation uint64
+	repeatTime time.Duration
+}
+
+type preSplitJob struct {
+	keys [][]byte
+	// assignment and progress are nil before the first plan.
+	assignment  *placement.PreSplit
+	progress    *pb.PreSplitResponse
+	requestTime time.Duration
+}
+
+func (job *preSplitJob) isRunning() bool {
+	return job != nil && (job.progress == nil || job.progress.RemainingKeyCount+job.progress.MovingShardCount > 0)
+}
+
+// mover runs the planner on the executor, and orders shard leaders to carry out its moves, one
+// replica at a time. It stores nothing: the next service plans from the descriptors.
+type mover struct {
+	*service
+	copysets []placement.Copyset
+	topology *placement.Topology
+	moves    map[identity.ShardID]placement.Copyset
+	orders   map[identity.ShardID]sentOrder
+	// pins holds the expiry of each operator's placement.
+	pins     map[identity.ShardID]time.Duration
+	preSplit *preSplitJob
+
+	isPlanning   bool
+	nextPlanTime time.Duration
+	// balancedTime is when a plan last found nothing to balance.
+	balancedTime time.Duration
+}
+
+func newMover(service *service) *mover {
+	return &mover{
+		service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
+		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(),
+	}
+}
+
+func (mover *mover) runTick() {
+	now := mover.options.Loop.GetMonotonicTime()
+	maps.DeleteFunc(mover.orders, func(_ identity.ShardID, order sentOrder) bool { return order.repeatTime <= now })
+	for _, shardID := range slices.Sorted(maps.Keys(mover.moves)) {
+		mover.advanceMove(shardID)
+	}
+	if mover.preSplit != nil && now > mover.preSplit.requestTime+preSplitTimeout {
+		mover.preSplit = nil
+	}
+	if !mover.isPlanning && mover.hasAllReports() && (now >= mover.nextPlanTime || mover.preSplit.isRunning()) {
+		mover.startPlan(now)
+	}
+}
+
+func (mover *mover) makeTopology() *placement.Topology {
+	now := mover.options.Loop.GetMonotonicTime()
+	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
+	for index, id := range mover.catalog.nodeIDs {
+		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
+		nodes[index] = placement.Node{
+			ID: id, Zone: record.Zone, IsLive: summary != nil,
+			IsLeaving: !IsActive(record) || (summary == nil && now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay),
+			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
+		}
+	}
+	return placement.NewTopology(nodes)
+}
+
+func (mover *mover) getLeader(shardID identity.ShardID) identity.NodeID {
+	return identity.NodeID(mover.hints.get(shardID).GetNodeId())
+}
+
+func (mover *mover) isTarget(node identity.NodeID) bool {
+	for _, target := range mover.moves {
+		if target.Contains(node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (mover *mover) startPlan(now time.Duration) {
+	mover.topology = mover.makeTopology()
+	maps.DeleteFunc(mover.pins, func(_ identity.ShardID, expiry time.Duration) bool { return expiry <= now })
+	input := placement.Input{
+		Topology: mover.topology, Copysets: mover.copysets, Shards: make([]placement.Shard, len(mover.catalog.shardIDs)),
+		CanBalance: !mover.options.Tuning.DisableBalancing && now-mover.balancedTime >= balanceDelay,
+	}
+	for index, shardID := range mover.catalog.shardIDs {
+		usage := mover.usages[shardID]
+		_, isPinned := mover.pins[shardID]
+		input.Shards[index] = placement.Shard{
+			Descriptor: mover.catalog.getShard(shardID), Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
+			RequestRate: float64(usage.GetRequestRate()), Target: mover.moves[shardID], IsPinned: isPinned,
+		}
+	}
+	job := mover.preSplit
+	if job.isRunning() {
+		input.PreSplit = job.assignment
+	}
+	mover.isPlanning = true
+	mover.options.Executor.Submit(env.TaskBackground, func() {
+		plan := placement.MakePlan(input)
+		mover.options.Loop.Post(func() {
+			if job != nil && job.assignment == nil {
+				// These copysets include every node that joined before the request.
+				job.assignment = placement.NewPreSplit(mover.listMissingBoundaries(job.keys), input.Topology, plan.Copysets)
+			} else if input.PreSplit != nil {
+				job.progress = &pb.PreSplitResponse{RemainingKeyCount: uint32(plan.RemainingKeyCount), MovingShardCount: uint32(plan.MovingShardCount)}
+			}
+			mover.applyPlan(plan, input.CanBalance)
+		})
+	})
+}
+
+func (mover *mover) applyPlan(plan placement.Plan, canBalance bool) {
+	if !mover.isServing() {
+		return
+	}
+	now := mover.options.Loop.GetMonotonicTime()
+	mover.isPlanning, mover.copysets, mover.nextPlanTime = false, plan.Copysets, now+idlePlanInterval
+	// A search that found nothing is not repeated before balanceDelay.
+	if !plan.NeedsBalancing || (canBalance && len(plan.Moves)+len(mover.moves) == 0) {
+		mover.balancedTime = now
+	}
+	for _, move := range plan.Moves {
+		shardID := move.Descriptor.GetShardID()
+		if move.Target == nil {
+			delete(mover.moves, shardID)
+		} else if mover.catalog.getShard(shardID) == move.Descriptor && mover.moves[shardID] == nil {
+			mover.startMove(shardID, move.Target)
+		}
+	}
+	for _, split := range plan.Splits {
+		mover.sendOrder(split.Descriptor, &directorypb.ShardOrder{SplitKeys: split.Keys})
+	}
+}
+
+func (mover *mover) startMove(shardID identity.ShardID, target placement.Copyset) {
+	mover.options.Logger.Info("moving shard", "shard", shardID, "from", placement.GetVoters(mover.catalog.getShard(shardID)), "to", target)
+	mover.directory.stats.StartedMoveCount++
+	mover.moves[shardID] = target
+	mover.advanceMove(shardID)
+}
+
+// advanceMove orders the next step of a shard's move, if the previous one has ended.
+func (mover *mover) advanceMove(shardID identity.ShardID) {
+	target := mover.moves[shardID]
+	if target == nil {
+		return
+	}
+	descriptor := mover.catalog.getShard(shardID)
+	for _, replica := range descriptor.Replicas {
+		isDeadLearner := !replica.IsVoter() && !mover.topology.GetNode(replica.GetNode()).IsLive
+		if replica.Role != pb.ReplicaRole_REPLICA_ROLE_VOTER && !isDeadLearner {
+			return
+		}
+	}
+	step, hasStep := mover.topology.GetNextStep(descriptor, mover.getLeader(shardID), target)
+	if !hasStep {
+		delete(mover.moves, shardID)
+		mover.nextPlanTime = 0
+		return
+	}
+	mover.sendOrder(descriptor, &directorypb.ShardOrder{AddNodeId: uint32(step.Add), ReplacesId: uint64(step.Replaces)})
+}
+
+// sendOrder makes one attempt, unless an order for the same descriptor may still take effect.
+func (mover *mover) sendOrder(descriptor *pb.ShardDescriptor, order *directorypb.ShardOrder) {
+	shardID := descriptor.GetShardID()
+	leader := mover.getLeader(shardID)
+	if leader == 0 || mover.orders[shardID].generation >= descriptor.Generation {
+		return
+	}
+	order.ShardId, order.Generation = descriptor.Id, descriptor.Generation
+	sent := sentOrder{generation: descriptor.Generation, repeatTime: mover.options.Loop.GetMonotonicTime() + orderRepeatDelay}
+	mover.orders[shardID] = sent
+	mover.directory.callAgent(leader, &directorypb.AgentRequest{Order: order}, orderRepeatDelay, func(response *directorypb.AgentResponse) {
+		if response.Error != nil && mover.orders[shardID] == sent {
+			mover.options.Logger.Debug("shard order failed", "shard", shardID, "node", leader, "error", response.Error)
+			delete(mover.orders, shardID)
+		}
+	})
+}
+
+func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
+	shardID, from, to := identity.ShardID(request.ShardId), identity.NodeID(request.FromNodeId), identity.NodeID(request.ToNodeId)
+	descriptor := mover.catalog.getShard(shardID)
+	if descriptor == nil {
+		return newInvalidError("shard %d does not exist", shardID)
+	}
+	mover.topology = mover.makeTopology()
+	voters := placement.GetVoters(descriptor)
+	target := voters.Replace(from, to)
+	switch {
+	case !voters.Contains(from) && voters.Contains(to), slices.Equal(mover.moves[shardID], target):
+		return nil
+	case !voters.Contains(from):
+		return newInvalidError("shard %d has no voter on node %d; its voters are on nodes %v", shardID, from, voters)
+	case voters.Contains(to):
+		return newInvalidError("shard %d already has a voter on node %d", shardID, to)
+	case !mover.topology.GetNode(to).CanReceive():
+		return newInvalidError("node %d cannot receive a replica: it is unknown, unreachable, full or being removed", to)
+	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):
+		return newInvalidError("the move would put too many replicas of shard %d in zone %q", shardID, mover.topology.GetNode(to).Zone)
+	case mover.moves[shardID] != nil:
+		return newUnavailableError("shard %d is moving to nodes %v", shardID, mover.moves[shardID])
+	}
+	mover.pins[shardID] = mover.options.Loop.GetMonotonicTime() + pinDuration
+	mover.startMove(shardID, target)
+	return nil
+}
+
+func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
+	job := mover.preSplit
+	if job == nil || !slices.EqualFunc(job.keys, keys, bytes.Equal) {
+		if job.isRunning() {
+			return &directorypb.ServiceResponse{Error: newUnavailableError("a pre-split at %d other keys is in progress", len(job.keys))}
+		}
+		job = &preSplitJob{keys: keys}
+		mover.preSplit = job
+	}
+	job.requestTime = mover.options.Loop.GetMonotonicTime()
+	if job.progress == nil {
+		return &directorypb.ServiceResponse{PreSplit: &pb.PreSplitResponse{RemainingKeyCount: uint32(len(keys))}}
+	}
+	return &directorypb.ServiceResponse{PreSplit: job.progress}
+}
+
+// listMissingBoundaries returns the keys at which no shard starts.
+func (mover *mover) listMissingBoundaries(keys [][]byte) [][]byte {
+	isStart := make(map[string]bool, len(mover.catalog.shardIDs))
+	for _, shardID := range mover.catalog.shardIDs {
+		isStart[string(mover.catalog.getShard(shardID).Start)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return isStart[string(key)] })
+}

@@ -1,0 +1,169 @@
+package directory
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// summaryTimeout bounds the calls that have a fallback.
+const summaryTimeout = time.Second
+
+// NodeStatus describes one node.
+type NodeStatus struct {
+	Record *directorypb.NodeRecord
+	// Summary is nil if the node is unreachable.
+	Summary *directorypb.NodeSummary
+}
+
+// Register gives a new node an ID. A repeated token gets the same ID.
+func (directory *Directory) Register(token, address, zone string, maxVersion uint32, done func(*Registration, *pb.Error)) {
+	node := &directorypb.NodeRecord{Token: token, Address: address, Zone: zone, MaxVersion: maxVersion}
+	directory.callService(&directorypb.ServiceRequest{Register: node}, callTimeout, func(response *directorypb.ServiceResponse) {
+		if response.Error != nil {
+			done(nil, response.Error)
+			return
+		}
+		done(&Registration{ClusterId: uint64(directory.options.ClusterID), NodeId: response.NodeId, Seed: directory.GetSeed()}, nil)
+	})
+}
+
+// changeRecords makes a request that writes, and brings this node's copy up to date.
+func (directory *Directory) changeRecords(request *directorypb.ServiceRequest, done func(*pb.Error)) {
+	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
+		if response.Error != nil {
+			done(response.Error)
+			return
+		}
+		directory.Sync(done)
+	})
+}
+
+// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless every
+// node supports version.
+func (directory *Directory) FinalizeVersion(version uint32, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{FinalizeVersion: version}, done)
+}
+
+// SetNodeState begins or cancels the removal of a node, or declares its disk destroyed.
+func (directory *Directory) SetNodeState(request *pb.SetNodeStateRequest, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{SetNodeState: request}, done)
+}
+
+// MoveReplica starts to move a shard's replica from one node to another. Balancing then leaves the
+// shard alone for an hour, or until the directory's leader changes.
+func (directory *Directory) MoveReplica(request *pb.MoveReplicaRequest, done func(*pb.Error)) {
+	directory.changeRecords(&directorypb.ServiceRequest{MoveReplica: request}, done)
+}
+
+// PreSplit starts or continues to split at keys, which are sorted and distinct, and to spread the
+// new shards over the nodes. Call it with the same keys until no work remains.
+func (directory *Directory) PreSplit(keys [][]byte, done func(*pb.PreSplitResponse, *pb.Error)) {
+	request := &directorypb.ServiceRequest{PreSplit: &pb.PreSplitRequest{Keys: keys}}
+	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) { done(response.PreSplit, response.Error) })
+}
+
+// ListNodeStatuses describes every node in ID order. If the directory is unavailable, it asks
+// the nodes themselves.
+func (directory *Directory) ListNodeStatuses(done func([]NodeStatus)) {
+	finish := func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
+		var statuses []NodeStatus
+		for _, node := range directory.ListNodes() {
+			statuses = append(statuses, NodeStatus{Record: node, Summary: summaries[identity.NodeID(node.Id)]})
+		}
+		done(statuses)
+	}
+	directory.callService(&directorypb.ServiceRequest{ListSummaries: true}, summaryTimeout, func(response *directorypb.ServiceResponse) {
+		if response.Error != nil {
+			directory.collectSummaries(directory.catalog.nodeIDs, finish)
+			return
+		}
+		summaries := map[identity.NodeID]*directorypb.NodeSummary{}
+		for _, summary := range response.Summaries {
+			summaries[identity.NodeID(summary.NodeId)] = summary
+		}
+		finish(summaries)
+	})
+}
+
+// collectSummaries asks nodes directly. An unreachable node has a nil summary.
+func (directory *Directory) collectSummaries(nodes []identity.NodeID, done func(map[identity.NodeID]*directorypb.NodeSummary)) {
+	summaries := map[identity.NodeID]*directorypb.NodeSummary{}
+	nodeCount := len(nodes)
+	if nodeCount == 0 {
+		done(summaries)
+	}
+	for _, node := range nodes {
+		directory.callAgent(node, &directorypb.AgentRequest{GetSummary: true}, summaryTimeout, func(response *directorypb.AgentResponse) {
+			if summaries[node] = response.Summary; len(summaries) == nodeCount {
+				done(summaries)
+			}
+		})
+	}
+}
+
+// FindErasureDelays returns the nodes that are unreachable, or may still hold a version that is
+// hidden at commit.
+func FindErasureDelays(statuses []NodeStatus, commit hlc.Timestamp) []NodeStatus {
+	return slices.DeleteFunc(slices.Clone(statuses), func(status NodeStatus) bool {
+		return status.Record.IsErased || hlc.Timestamp(status.Summary.GetErasedThrough()) >= commit
+	})
+}
+
+// CountReplicas returns the number of shards that have a replica on each node.
+func (directory *Directory) CountReplicas() map[identity.NodeID]int {
+	return directory.catalog.countReplicas()
+}
+
+// ListShards describes the directory shard, then the data shards in key order. Sizes and rates
+// are zero while the directory is unavailable.
+func (directory *Directory) ListShards(done func([]*pb.ShardInfo)) {
+	directory.callService(&directorypb.ServiceRequest{ListUsages: true}, summaryTimeout, func(response *directorypb.ServiceResponse) {
+		usages := make(map[uint64]*directorypb.ShardUsage, len(response.Usages))
+		for _, usage := range response.Usages {
+			usages[usage.ShardId] = usage
+		}
+		options := &directory.options
+		var statuses []*pb.ShardInfo
+		for _, route := range slices.Concat(options.DirectoryRoutes.List(keyspan.Span{}), options.Routes.List(keyspan.Span{})) {
+			usage := usages[route.Shard.Id]
+			statuses = append(statuses, &pb.ShardInfo{Route: route, StoredBytes: usage.GetBytes(), RequestRate: float64(usage.GetRequestRate())})
+		}
+		done(statuses)
+	})
+}
+
+// SplitShard makes key the first key of a shard.
+func (directory *Directory) SplitShard(key []byte, done func(*pb.Error)) {
+	directory.orderLeader(func() (*pb.Route, *directorypb.ShardOrder) {
+		route := directory.options.Routes.Find(key)
+		if route != nil && bytes.Equal(route.Shard.Start, key) {
+			return route, nil
+		}
+		return route, &directorypb.ShardOrder{SplitKeys: [][]byte{key}}
+	}, done)
+}
+
+// TransferLeader makes node the leader of a shard, until balancing or a failure changes it.
+func (directory *Directory) TransferLeader(shardID identity.ShardID, node identity.NodeID, done func(*pb.Error)) {
+	directory.Sync(func(*pb.Error) {
+		route := directory.GetRoute(shardID)
+		if route == nil {
+			done(newInvalidError("shard %d does not exist", shardID))
+			return
+		}
+		if !route.Shard.FindReplica(node).IsVoter() {
+			done(newInvalidError("node %d is not a voter of shard %d", node, shardID))
+			return
+		}
+		directory.orderLeader(func() (*pb.Route, *directorypb.ShardOrder) {
+			return directory.GetRoute(shardID), &directorypb.ShardOrder{LeaderNodeId: uint32(node)}
+		}, done)
+	})
+}

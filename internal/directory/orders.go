@@ -1,0 +1,74 @@
+package directory
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// orderLeader sends an order to a shard's leader, with retries. Before each attempt, prepare
+// returns the shard's route and a new order, or a nil order if nothing is left to do.
+func (directory *Directory) orderLeader(prepare func() (*pb.Route, *directorypb.ShardOrder), done func(*pb.Error)) {
+	call := directory.newLeaderCall(callTimeout)
+	var attempt func()
+	finishAttempt := func(failure *pb.Error) {
+		if failure == nil {
+			directory.Sync(func(*pb.Error) { done(nil) })
+		} else if failure.Code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || !call.scheduleRetry(failure, attempt) {
+			done(failure)
+		}
+	}
+	attempt = func() {
+		route, order := prepare()
+		if order == nil {
+			done(nil)
+			return
+		}
+		node := call.retry.SelectNode(route, directory.options.Liveness.IsLive)
+		if node == 0 {
+			finishAttempt(routing.NewNoNodeError(route))
+			return
+		}
+		order.ShardId, order.Generation = route.Shard.Id, route.Shard.Generation
+		directory.callAgent(node, &directorypb.AgentRequest{Order: order}, callTimeout, func(response *directorypb.AgentResponse) {
+			finishAttempt(response.Error)
+		})
+	}
+	attempt()
+}
+
+// executeOrder runs an order if this node leads the shard at the order's generation.
+func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done func(*pb.Error)) {
+	options := &directory.options
+	shardID := identity.ShardID(order.ShardId)
+	route := options.Store.GetRoute(shardID)
+	refuse := func(code pb.ErrorCode, reason string) {
+		failure := pb.NewError(code, "shard %d on node %d: %s", shardID, options.NodeID, reason)
+		if route != nil {
+			failure.Routes = []*pb.Route{route}
+		}
+		done(failure)
+	}
+	switch {
+	case identity.NodeID(route.GetLeaderNodeId()) != options.NodeID:
+		refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "not the leader")
+	case route.Shard.Generation != order.Generation:
+		refuse(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the descriptor has changed")
+	case order.AddNodeId != 0:
+		options.Store.AddReplica(shardID, order.Generation, identity.NodeID(order.AddNodeId), identity.ReplicaID(order.ReplacesId), done)
+	case len(order.SplitKeys) > 0:
+		directory.balancer.splitShard(shardID, order.SplitKeys, "command", func(_ []identity.ShardID, failure *pb.Error) { done(failure) })
+	case identity.NodeID(order.LeaderNodeId) == options.NodeID:
+		done(nil)
+	case !options.Liveness.CanLead(identity.NodeID(order.LeaderNodeId)):
+		done(newInvalidError("node %d cannot lead: it is down or draining, or its disk or clock is faulty", order.LeaderNodeId))
+	default:
+		// The caller retries until the new leader answers.
+		if failure := options.Store.TransferLeader(shardID, identity.NodeID(order.LeaderNodeId)); failure != nil {
+			done(failure)
+			return
+		}
+		refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the leadership transfer has not finished")
+	}
+}

@@ -1,0 +1,218 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// minReportGap separates the reports that announce a new descriptor or leader.
+	minReportGap          = 50 * time.Millisecond
+	maxReportedShardCount = 256
+)
+
+// getReportInterval keeps the service at or below 500 periodic reports per second.
+func getReportInterval(nodeCount int) time.Duration {
+	return max(time.Second, time.Duration(nodeCount)*2*time.Millisecond)
+}
+
+// reporter exchanges one Report for one Feed at a time.
+type reporter struct {
+	*Directory
+	serviceID, hintSequence uint64
+	erasure                 erasureTracker
+
+	isInFlight, isScheduled, isRequested bool
+	nextReportTime                       time.Duration
+	// isBalanceDue is true if usage was measured since the balancer last ran.
+	isBalanceDue        bool
+	isSynced, hasFailed bool
+	// waiters are called after the next complete exchange.
+	waiters []func(*pb.Error)
+}
+
+func newReporter(directory *Directory) *reporter {
+	return &reporter{Directory: directory, erasure: newErasureTracker()}
+}
+
+func (reporter *reporter) runTick() {
+	interval := getReportInterval(len(reporter.catalog.nodeIDs))
+	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
+	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
+
+	replicas := reporter.options.Store.ListReplicas()
+	reporter.meter.measure(replicas)
+	reporter.isBalanceDue = true
+	for _, replica := range replicas {
+		// A replica can outlive its removal: through a restart, or as the child of a late split.
+		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
+			reporter.options.Store.ObserveDescriptor(newest)
+		}
+	}
+	if !reporter.isInFlight {
+		reporter.sendReport(replicas)
+	}
+}
+
+// requestReport sends a report before the next tick.
+func (reporter *reporter) requestReport() {
+	reporter.isRequested = true
+	if reporter.isInFlight || reporter.isScheduled {
+		return
+	}
+	reporter.isScheduled = true
+	loop := reporter.options.Loop
+	loop.Schedule(max(0, reporter.nextReportTime-loop.GetMonotonicTime()), func() {
+		reporter.isScheduled = false
+		if reporter.isRequested && !reporter.isInFlight {
+			reporter.sendReport(reporter.options.Store.ListReplicas())
+		}
+	})
+}
+
+// Sync calls done once the node has every record that was written before the call.
+func (directory *Directory) Sync(done func(*pb.Error)) {
+	directory.reporter.waiters = append(directory.reporter.waiters, done)
+	directory.reporter.requestReport()
+}
+
+func (directory *Directory) observeLocalRoute(route *pb.Route) {
+	directory.publishRoute(route)
+	if identity.NodeID(route.LeaderNodeId) == directory.options.NodeID && !placement.IsChanging(route.Shard) {
+		directory.reporter.requestReport()
+	}
+}
+
+func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
+	reporter.isInFlight, reporter.isRequested = true, false
+	reporter.nextReportTime = reporter.options.Loop.GetMonotonicTime() + minReportGap
+	reporter.stats.ReportCount++
+	waiters := reporter.waiters
+	reporter.waiters = nil
+	request := &directorypb.ServiceRequest{Report: reporter.makeReport(replicas)}
+	reporter.callService(request, callTimeout/2, func(response *directorypb.ServiceResponse) {
+		reporter.hasFailed = response.Error != nil
+		if reporter.hasFailed {
+			reporter.stats.FailedReportCount++
+			reporter.meter.forgetReports()
+		} else {
+			reporter.applyFeed(response.Feed)
+		}
+		reporter.isInFlight = false
+		if response.Feed.GetHasMore() {
+			reporter.waiters, waiters = append(waiters, reporter.waiters...), nil
+			reporter.isRequested = true
+		}
+		if reporter.isRequested {
+			reporter.requestReport()
+		}
+		for _, waiter := range waiters {
+			waiter(response.Error)
+		}
+	})
+}
+
+func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
+	options := &reporter.options
+	reporter.erasure.observe(options.Store.TakeErasedThrough())
+	report := &directorypb.Report{
+		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
+		RecordSequence: reporter.sequence, ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
+		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
+	}
+	for _, peer := range listPeers(replicas, options.NodeID) {
+		report.PeerIds = append(report.PeerIds, uint32(peer))
+	}
+	for _, replica := range replicas {
+		descriptor := replica.Descriptor
+		if !replica.IsLeader && replica.Leader != 0 {
+			continue
+		}
+		shardID := descriptor.GetShardID()
+		record := reporter.catalog.records.get(getShardKey(shardID))
+		if record.GetSequence() == 0 || record.Shard.Generation < descriptor.Generation {
+			if len(report.Descriptors) < maxReportedShardCount {
+				report.Descriptors = append(report.Descriptors, descriptor)
+			} else {
+				reporter.isRequested = true
+			}
+		}
+		if replica.IsLeader && reporter.hints[shardID].GetTerm() < replica.Term {
+			report.Hints = append(report.Hints, &directorypb.LeaderHint{ShardId: uint64(shardID), NodeId: uint32(options.NodeID), Term: replica.Term})
+		}
+	}
+	return report
+}
+
+// listPeers returns the sorted nodes that share a shard with own.
+func listPeers(replicas []store.ReplicaInfo, own identity.NodeID) []identity.NodeID {
+	peers := map[identity.NodeID]bool{}
+	for _, replica := range replicas {
+		for _, member := range replica.Descriptor.GetReplicas() {
+			peers[member.GetNode()] = true
+		}
+	}
+	delete(peers, own)
+	return slices.Sorted(maps.Keys(peers))
+}
+
+func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directorypb.NodeSummary {
+	options := &directory.options
+	stats, corruptIDs := options.Store.GetStats(), options.Store.ListCorruptShards()
+	summary := &directorypb.NodeSummary{
+		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
+		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes,
+		CanLead: options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
+		ErasedThrough: uint64(options.Store.GetErasedThrough()),
+	}
+	for _, shardID := range corruptIDs {
+		summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, uint64(shardID))
+	}
+	for _, replica := range replicas {
+		summary.Bytes += uint64(replica.Bytes)
+		if replica.IsLeader {
+			summary.LeaderCount++
+			summary.RequestRate += directory.meter.getRequestRate(replica.Descriptor.GetShardID())
+		}
+		if !replica.IsVerified {
+			summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, replica.Descriptor.GetId())
+		}
+	}
+	return summary
+}
+
+func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
+	if feed.ServiceId != reporter.serviceID {
+		// A new service knows no leaders or usages.
+		reporter.serviceID, reporter.isRequested = feed.ServiceId, true
+		clear(reporter.hints)
+		reporter.meter.forgetReports()
+	}
+	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
+	for _, record := range feed.Records {
+		reporter.applyRecord(record)
+	}
+	reporter.hintSequence = feed.HintSequence
+	for _, hint := range feed.Hints {
+		reporter.hints[identity.ShardID(hint.ShardId)] = hint
+		reporter.publishShard(identity.ShardID(hint.ShardId))
+	}
+	reporter.erasure.observe(reporter.options.Store.TakeErasedThrough())
+	reporter.erasure.learnEpoch(feed.ErasureEpoch, reporter.options.Store.GetErasedThrough())
+	if len(feed.Records) > 0 {
+		reporter.applyClusterState()
+	}
+	reporter.isSynced = reporter.isSynced || !feed.HasMore
+	reporter.balancer.observeLoads(feed)
+	if reporter.isBalanceDue {
+		reporter.isBalanceDue = false
+		reporter.balancer.run()
+	}
+}

@@ -1,0 +1,333 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	serviceRestartDelay = 200 * time.Millisecond
+	serviceTickInterval = 250 * time.Millisecond
+	// A write takes no more operations once it has maxWriteBytes.
+	maxWriteBytes           = 1 << 20
+	maxQueuedOperationCount = 8192
+)
+
+// service owns the records during one period of leadership of the directory shard.
+//
+// It reads all rows, then makes one write at a time. Each write replaces the cluster row on the
+// condition that the row is the one that the service last saw, so a write from an earlier service
+// cannot interleave. After any failure the service is discarded, and a new one reads the rows again.
+type service struct {
+	directory *Directory
+	options   *Options
+	// id is the timestamp of the service's first write. Until it is set, requests are redirected.
+	id        uint64
+	isStopped bool
+	startTime time.Duration
+
+	// catalog holds the committed records.
+	catalog *catalog
+	// clusterRowTimestamp is zero if the shard has no rows yet.
+	clusterRowTimestamp uint64
+	nodesByToken        map[string]identity.NodeID
+	queue               []operation
+	isWriting           bool
+	clientID, sequence  uint64
+
+	// Everything below is rebuilt from reports.
+	nodes        map[identity.NodeID]*nodeState
+	hints        changeLog[identity.ShardID, *directorypb.LeaderHint]
+	usages       map[identity.ShardID]*directorypb.ShardUsage
+	clusterLoad  *directorypb.ClusterLoad
+	erasureEpoch uint64
+	mover        *mover
+}
+
+// operation changes records. respond may be nil; otherwise it gets the result once the change is durable.
+type operation struct {
+	apply   func(*transaction) *directorypb.ServiceResponse
+	respond func(*directorypb.ServiceResponse)
+}
+
+func (directory *Directory) startService(shardID identity.ShardID) {
+	if shardID != identity.DirectoryShardID || directory.service != nil {
+		return
+	}
+	service := &service{
+		directory: directory, options: &directory.options, catalog: newCatalog(), clientID: directory.options.Random.Uint64() | 1,
+		nodesByToken: map[string]identity.NodeID{}, nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
+	}
+	service.mover = newMover(service)
+	directory.service = service
+	directory.options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(rowPrefix))), 0, nil) })
+}
+
+func (directory *Directory) stopService(shardID identity.ShardID) {
+	service := directory.service
+	if shardID != identity.DirectoryShardID || service == nil {
+		return
+	}
+	directory.service, service.isStopped = nil, true
+	service.redirect(service.queue)
+}
+
+func (service *service) redirect(operations []operation) {
+	for _, operation := range operations {
+		if operation.respond != nil {
+			operation.respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+		}
+	}
+}
+
+// restart replaces the service, whose records may differ from the rows.
+func (service *service) restart(cause error) {
+	service.options.Logger.Info("restarting the directory service", "error", cause)
+	service.id = 0
+	service.options.Loop.Schedule(serviceRestartDelay, func() {
+		if !service.isStopped {
+			service.directory.stopService(identity.DirectoryShardID)
+			service.directory.startService(identity.DirectoryShardID)
+		}
+	})
+}
+
+// readRows reads span at one timestamp, page by page, and then initializes the service.
+func (service *service) readRows(span *pb.Span, readTimestamp uint64, records []*directorypb.Record) {
+	request := &pb.Request{Direct: true, Scan: &pb.ScanRequest{Span: span, ReadTimestamp: readTimestamp}}
+	service.options.Store.ServeDirectory(request, func(response *pb.Response) {
+		service.options.Loop.Post(func() {
+			if service.isStopped {
+				return
+			}
+			page, err := service.decodePage(response)
+			switch {
+			case err != nil:
+				service.restart(err)
+			case response.Scan.RemainingSpan != nil:
+				service.readRows(response.Scan.RemainingSpan, response.Scan.ReadTimestamp, append(records, page...))
+			default:
+				service.initialize(append(records, page...))
+			}
+		})
+	})
+}
+
+func (service *service) decodePage(response *pb.Response) ([]*directorypb.Record, error) {
+	if response.Error != nil {
+		return nil, response.Error
+	}
+	page := &pb.ScanResponse{}
+	if err := page.UnmarshalVT(response.Scan.EncodedRows); err != nil {
+		return nil, err
+	}
+	records := make([]*directorypb.Record, len(page.Rows))
+	for index, row := range page.Rows {
+		records[index] = &directorypb.Record{}
+		if err := records[index].UnmarshalVT(row.Value); err != nil {
+			return nil, fmt.Errorf("decode directory row %q: %w", row.Key, err)
+		}
+		if records[index].Cluster != nil {
+			service.clusterRowTimestamp = row.Timestamp
+		}
+	}
+	return records, nil
+}
+
+// initialize makes the first write, which fences earlier services and may found the cluster.
+func (service *service) initialize(records []*directorypb.Record) {
+	slices.SortFunc(records, func(left, right *directorypb.Record) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	for _, record := range records {
+		service.applyRecord(record)
+	}
+	transaction := service.beginTransaction()
+	if service.clusterRowTimestamp == 0 {
+		// Only founders hold the directory shard at this point. Reports supply the descriptors.
+		founding := service.directory.catalog
+		if founding.getCluster() == nil {
+			service.restart(fmt.Errorf("the directory shard is empty, and node %d has lost the founding records", service.options.NodeID))
+			return
+		}
+		transaction.put(&directorypb.Record{Cluster: founding.getCluster()})
+		for _, node := range founding.listNodes() {
+			transaction.put(&directorypb.Record{Node: node})
+		}
+	}
+	service.commit(transaction, func(isCommitted bool) {
+		if isCommitted {
+			service.id, service.erasureEpoch = service.clusterRowTimestamp, service.clusterRowTimestamp
+			service.startTime = service.options.Loop.GetMonotonicTime()
+			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.nodeIDs), "shard_count", len(service.catalog.shardIDs))
+			service.runTick()
+		}
+	})
+}
+
+func (service *service) isServing() bool { return service.id != 0 && !service.isStopped }
+
+func (service *service) runTick() {
+	if !service.isServing() {
+		return
+	}
+	service.options.Loop.Schedule(serviceTickInterval, service.runTick)
+	service.computeClusterLoad()
+	service.advanceErasure()
+	service.finishDecommissions()
+	service.mover.runTick()
+}
+
+func (service *service) handleRequest(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
+	submit := func(apply func(*transaction) *pb.Error) {
+		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			return &directorypb.ServiceResponse{Error: apply(transaction)}
+		}})
+	}
+	switch {
+	case !service.isServing():
+		respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+	case request.Report != nil:
+		respond(service.handleReport(request.Report))
+	case request.Register != nil:
+		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			return service.registerNode(transaction, request.Register)
+		}})
+	case request.AllocateShardCount != 0:
+		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			cluster := transaction.editCluster()
+			response := &directorypb.ServiceResponse{FirstShardId: cluster.NextShardId}
+			cluster.NextShardId += uint64(request.AllocateShardCount)
+			return response
+		}})
+	case request.SetSetting != nil:
+		submit(func(transaction *transaction) *pb.Error { return transaction.setSetting(request.SetSetting) })
+	case request.SetNodeState != nil:
+		submit(func(transaction *transaction) *pb.Error {
+			return service.setNodeState(transaction, request.SetNodeState)
+		})
+	case request.FinalizeVersion != 0:
+		submit(func(transaction *transaction) *pb.Error { return transaction.finalizeVersion(request.FinalizeVersion) })
+	case request.PreSplit != nil:
+		respond(service.mover.handlePreSplit(request.PreSplit.Keys))
+	case request.MoveReplica != nil:
+		respond(&directorypb.ServiceResponse{Error: service.mover.moveReplica(request.MoveReplica)})
+	case request.ListSummaries:
+		respond(service.listSummaries())
+	case request.ListUsages:
+		respond(service.listUsages())
+	default:
+		respond(&directorypb.ServiceResponse{Error: newInvalidError("node %d does not support the directory request", service.options.NodeID)})
+	}
+}
+
+// update queues a change that nobody waits for. If it is lost, its cause recurs.
+func (service *service) update(apply func(*transaction)) {
+	service.submit(operation{apply: func(transaction *transaction) *directorypb.ServiceResponse {
+		apply(transaction)
+		return nil
+	}})
+}
+
+func (service *service) submit(next operation) {
+	if len(service.queue) >= maxQueuedOperationCount {
+		service.redirect([]operation{next})
+		return
+	}
+	service.queue = append(service.queue, next)
+	service.writeQueued()
+}
+
+// writeQueued commits the queued operations together.
+func (service *service) writeQueued() {
+	if service.isWriting || !service.isServing() || len(service.queue) == 0 {
+		return
+	}
+	transaction := service.beginTransaction()
+	var responses []*directorypb.ServiceResponse
+	isAwaited := false
+	for _, operation := range service.queue {
+		responses = append(responses, operation.apply(transaction))
+		isAwaited = isAwaited || operation.respond != nil
+		if transaction.byteCount > maxWriteBytes {
+			break
+		}
+	}
+	operations := service.queue[:len(responses)]
+	service.queue = slices.Clone(service.queue[len(responses):])
+	// An answer needs a write even if nothing changed: it proves that the records were current.
+	if !isAwaited && len(transaction.records) == 0 {
+		return
+	}
+	service.commit(transaction, func(isCommitted bool) {
+		if !isCommitted {
+			service.redirect(operations)
+			return
+		}
+		for index, operation := range operations {
+			if operation.respond != nil {
+				operation.respond(responses[index])
+			}
+		}
+		service.writeQueued()
+	})
+}
+
+func (service *service) commit(transaction *transaction, done func(isCommitted bool)) {
+	records := transaction.finish()
+	service.sequence++
+	request := &pb.WriteRequest{
+		Id:                       &pb.RequestId{ClientId: service.clientID, Sequence: service.sequence, Timestamp: uint64(service.options.Clock.GetPhysicalTime())},
+		LowestUnansweredSequence: service.sequence,
+		Precondition: &pb.Precondition{
+			Key: recordKey{kind: kindCluster}.getRowKey(), IfTimestamp: service.clusterRowTimestamp, IfAbsent: service.clusterRowTimestamp == 0,
+		},
+	}
+	for _, record := range records {
+		value, err := record.MarshalVT()
+		if err != nil {
+			panic(fmt.Sprintf("encode directory record %d: %v", record.Sequence, err))
+		}
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: getRecordKey(record).getRowKey(), Value: value})
+	}
+	service.isWriting = true
+	service.directory.stats.WriteCount++
+	service.options.Store.ServeDirectory(&pb.Request{Direct: true, Write: request}, func(response *pb.Response) {
+		service.options.Loop.Post(func() {
+			if service.isStopped {
+				done(response.Error == nil)
+				return
+			}
+			if response.Error != nil {
+				service.restart(response.Error)
+				done(false)
+				return
+			}
+			service.isWriting, service.clusterRowTimestamp = false, response.Write.CommitTimestamp
+			for _, record := range records {
+				service.applyRecord(record)
+			}
+			done(true)
+		})
+	})
+}
+
+func (service *service) applyRecord(record *directorypb.Record) {
+	service.catalog.put(record)
+	if node := record.Node; node != nil {
+		id := identity.NodeID(node.Id)
+		service.nodesByToken[node.Token] = id
+		service.options.Transport.SetAddress(id, node.Address)
+		if service.nodes[id] == nil {
+			service.nodes[id] = &nodeState{reportTime: service.options.Loop.GetMonotonicTime()}
+		}
+	}
+	if record.Shard != nil {
+		service.mover.advanceMove(record.Shard.GetShardID())
+	}
+}

@@ -1,0 +1,174 @@
+package directory
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	// A node is unreachable after this many report intervals without a report.
+	missedReportCount = 4
+	// maxFeedRecordCount and maxFeedBytes end a page of the change feed.
+	maxFeedRecordCount = 2048
+	maxFeedBytes       = 1 << 20
+)
+
+// nodeState is what the service knows of a node from its latest report.
+type nodeState struct {
+	// summary is nil before the first report.
+	summary *directorypb.NodeSummary
+	erasure *directorypb.ErasureReport
+	// reportTime is, before the first report, when the service learned of the node.
+	reportTime time.Duration
+}
+
+func (service *service) getReportTimeout() time.Duration {
+	return missedReportCount * getReportInterval(len(service.catalog.nodeIDs))
+}
+
+// getSummary returns nil if node is unreachable.
+func (service *service) getSummary(node identity.NodeID) *directorypb.NodeSummary {
+	state := service.nodes[node]
+	if state == nil || service.options.Loop.GetMonotonicTime()-state.reportTime > service.getReportTimeout() {
+		return nil
+	}
+	return state.summary
+}
+
+// hasAllReports reports whether a node without a summary is unreachable, and not merely late.
+func (service *service) hasAllReports() bool {
+	if service.options.Loop.GetMonotonicTime()-service.startTime > service.getReportTimeout() {
+		return true
+	}
+	for _, node := range service.catalog.nodeIDs {
+		if service.nodes[node].summary == nil && !IsRemoved(service.catalog.getNode(node)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (service *service) handleReport(report *directorypb.Report) *directorypb.ServiceResponse {
+	id := identity.NodeID(report.Summary.GetNodeId())
+	node := service.catalog.getNode(id)
+	if node == nil {
+		return &directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)}
+	}
+	service.directory.stats.ServedReportCount++
+	*service.nodes[id] = nodeState{summary: report.Summary, erasure: report.Erasure, reportTime: service.options.Loop.GetMonotonicTime()}
+	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion {
+		service.update(func(transaction *transaction) {
+			node := transaction.editNode(id)
+			node.Address, node.Zone, node.MaxVersion = report.Address, report.Zone, report.MaxVersion
+		})
+	}
+	for _, hint := range report.Hints {
+		if shardID := identity.ShardID(hint.ShardId); hint.Term > service.hints.get(shardID).GetTerm() {
+			service.hints.put(shardID, service.hints.getLastSequence()+1, hint)
+		}
+	}
+	for _, usage := range report.Usages {
+		service.usages[identity.ShardID(usage.ShardId)] = usage
+	}
+	if len(report.Descriptors) > 0 {
+		service.update(func(transaction *transaction) {
+			for _, descriptor := range report.Descriptors {
+				transaction.putDescriptor(descriptor)
+			}
+		})
+	}
+	return &directorypb.ServiceResponse{Feed: service.makeFeed(report)}
+}
+
+func (service *service) makeFeed(report *directorypb.Report) *directorypb.Feed {
+	feed := &directorypb.Feed{
+		ServiceId: service.id, HintSequence: service.hints.getLastSequence(), ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad,
+	}
+	byteCount := 0
+	for record := range service.catalog.records.listFrom(report.RecordSequence + 1) {
+		if feed.HasMore = len(feed.Records) == maxFeedRecordCount || byteCount > maxFeedBytes; feed.HasMore {
+			break
+		}
+		feed.Records = append(feed.Records, record)
+		byteCount += record.SizeVT()
+	}
+	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
+	firstHintSequence := uint64(0)
+	if report.ServiceId == service.id {
+		firstHintSequence = report.HintSequence + 1
+	}
+	for hint := range service.hints.listFrom(firstHintSequence) {
+		feed.Hints = append(feed.Hints, hint)
+	}
+	for _, peer := range report.PeerIds {
+		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() {
+			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
+		}
+	}
+	return feed
+}
+
+// computeClusterLoad divides the load of all nodes among those that can take it.
+func (service *service) computeClusterLoad() {
+	if !service.hasAllReports() {
+		return
+	}
+	load := &directorypb.ClusterLoad{}
+	for _, node := range service.catalog.nodeIDs {
+		summary := service.getSummary(node)
+		load.MeanLeaderCount += float64(summary.GetLeaderCount())
+		load.MeanRequestRate += summary.GetRequestRate()
+		load.MeanBytes += float64(summary.GetBytes())
+		if summary.GetCanLead() {
+			load.NodeCount++
+		}
+	}
+	divisor := float64(max(load.NodeCount, 1))
+	load.MeanLeaderCount, load.MeanRequestRate, load.MeanBytes = load.MeanLeaderCount/divisor, load.MeanRequestRate/divisor, load.MeanBytes/divisor
+	service.clusterLoad = load
+}
+
+func (service *service) advanceErasure() {
+	var reports []*directorypb.ErasureReport
+	for _, node := range service.catalog.nodeIDs {
+		if !service.catalog.getNode(node).IsErased {
+			reports = append(reports, service.nodes[node].erasure)
+		}
+	}
+	watermark, isComplete := closeEpoch(service.erasureEpoch, reports)
+	if !isComplete {
+		return
+	}
+	service.erasureEpoch++
+	service.update(func(transaction *transaction) {
+		if watermark > hlc.Timestamp(transaction.getCluster().ErasedThrough) {
+			transaction.editCluster().ErasedThrough = uint64(watermark)
+		}
+	})
+}
+
+func (service *service) listSummaries() *directorypb.ServiceResponse {
+	if !service.hasAllReports() {
+		return &directorypb.ServiceResponse{Error: newUnavailableError("the directory's leader is new, and not every node has reported")}
+	}
+	response := &directorypb.ServiceResponse{}
+	for _, node := range service.catalog.nodeIDs {
+		if summary := service.getSummary(node); summary != nil {
+			response.Summaries = append(response.Summaries, summary)
+		}
+	}
+	return response
+}
+
+func (service *service) listUsages() *directorypb.ServiceResponse {
+	response := &directorypb.ServiceResponse{}
+	for _, shardID := range service.catalog.shardIDs {
+		if usage := service.usages[shardID]; usage != nil {
+			response.Usages = append(response.Usages, usage)
+		}
+	}
+	return response
+}

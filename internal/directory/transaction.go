@@ -1,0 +1,108 @@
+package directory
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// transaction collects the records of one write, over the committed ones.
+type transaction struct {
+	catalog *catalog
+	// records are mutable until finish.
+	records      map[recordKey]*directorypb.Record
+	lastSequence uint64
+	byteCount    int
+}
+
+// beginTransaction numbers records from the clock, so that sequences still increase after a
+// forced recovery has lost the newest rows.
+func (service *service) beginTransaction() *transaction {
+	return &transaction{
+		catalog: service.catalog, records: map[recordKey]*directorypb.Record{},
+		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime())),
+	}
+}
+
+func (transaction *transaction) get(key recordKey) *directorypb.Record {
+	if record := transaction.records[key]; record != nil {
+		return record
+	}
+	return transaction.catalog.records.get(key)
+}
+
+func (transaction *transaction) put(record *directorypb.Record) {
+	transaction.lastSequence++
+	record.Sequence = transaction.lastSequence
+	transaction.records[getRecordKey(record)] = record
+	transaction.byteCount += record.SizeVT()
+}
+
+func (transaction *transaction) getCluster() *directorypb.ClusterRecord {
+	return transaction.get(recordKey{kind: kindCluster}).GetCluster()
+}
+
+func (transaction *transaction) getNode(node identity.NodeID) *directorypb.NodeRecord {
+	return transaction.get(getNodeKey(node)).GetNode()
+}
+
+// listNodes returns the nodes in ID order.
+func (transaction *transaction) listNodes() []*directorypb.NodeRecord {
+	var nodes []*directorypb.NodeRecord
+	for id := uint32(1); id < transaction.getCluster().NextNodeId; id++ {
+		nodes = append(nodes, transaction.getNode(identity.NodeID(id)))
+	}
+	return nodes
+}
+
+// editCluster returns a copy of the cluster record, which the transaction will write.
+func (transaction *transaction) editCluster() *directorypb.ClusterRecord {
+	cluster := proto.CloneOf(transaction.getCluster())
+	transaction.put(&directorypb.Record{Cluster: cluster})
+	return cluster
+}
+
+// editNode returns a copy of an existing node's record, which the transaction will write.
+func (transaction *transaction) editNode(id identity.NodeID) *directorypb.NodeRecord {
+	node := proto.CloneOf(transaction.getNode(id))
+	transaction.put(&directorypb.Record{Node: node})
+	return node
+}
+
+// finish returns the records in sequence order. They include the cluster record.
+func (transaction *transaction) finish() []*directorypb.Record {
+	transaction.editCluster()
+	return slices.SortedFunc(maps.Values(transaction.records), func(left, right *directorypb.Record) int {
+		return cmp.Compare(left.Sequence, right.Sequence)
+	})
+}
+
+func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
+	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
+		return
+	}
+	transaction.put(&directorypb.Record{Shard: descriptor})
+	if transaction.getCluster().NextShardId <= descriptor.Id {
+		transaction.editCluster().NextShardId = descriptor.Id + 1
+	}
+}
+
+func (transaction *transaction) finalizeVersion(version uint32) *pb.Error {
+	if current := transaction.getCluster().Version; version < current {
+		return newInvalidError("cluster version %d cannot be lowered to %d", current, version)
+	}
+	for _, node := range transaction.listNodes() {
+		if !IsRemoved(node) && node.MaxVersion < version {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+				"node %d at %s supports cluster versions up to %d, below %d: upgrade or remove it", node.Id, node.Address, node.MaxVersion, version)
+		}
+	}
+	transaction.editCluster().Version = version
+	return nil
+}

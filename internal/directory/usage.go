@@ -1,0 +1,158 @@
+package directory
+
+import (
+	"math"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// rateSampleCount is the length of the moving average of a shard's request rate.
+	rateSampleCount = 5
+	// An inherited rate counts as this many samples.
+	inheritedSampleCount = 2
+	// arrivalTimeout is how long an accepted leadership counts as load before it arrives.
+	arrivalTimeout = 3 * time.Second
+	// A usage is reported again once it has changed by this fraction and this much.
+	reportedChangeFraction = 0.03
+	reportedByteChange     = 16 << 10
+	reportedRateChange     = 1
+)
+
+// shardUsage is the measured load of one leadership.
+type shardUsage struct {
+	requestRate float64
+	// sampleCount is zero while requestRate is a guess.
+	sampleCount  int
+	requestCount uint64
+	measuredTime time.Duration
+	// isExpected is true until the leadership arrives, which it should by measuredTime+arrivalTimeout.
+	isExpected bool
+	// reported is what the service knows, or nil.
+	reported *directorypb.ShardUsage
+}
+
+// usageMeter measures the request rates of the shards that the node leads.
+type usageMeter struct {
+	clock  env.Clock
+	shards map[identity.ShardID]*shardUsage
+	// load is the sum over shards.
+	load placement.LeaderLoad
+	// expected lists the shards with isExpected, so that load is summed in a repeatable order.
+	expected []identity.ShardID
+}
+
+func newUsageMeter(clock env.Clock) *usageMeter {
+	return &usageMeter{clock: clock, shards: map[identity.ShardID]*shardUsage{}}
+}
+
+func (meter *usageMeter) getRequestRate(shardID identity.ShardID) float64 {
+	if usage := meter.shards[shardID]; usage != nil {
+		return usage.requestRate
+	}
+	return 0
+}
+
+// isMeasured reports whether the shard's rate was measured on this node.
+func (meter *usageMeter) isMeasured(shardID identity.ShardID) bool {
+	usage := meter.shards[shardID]
+	return usage != nil && usage.sampleCount > 0 && !usage.isExpected
+}
+
+func (meter *usageMeter) measure(replicas []store.ReplicaInfo) {
+	now := meter.clock.GetMonotonicTime()
+	meter.load = placement.LeaderLoad{}
+	previous := meter.shards
+	meter.shards = make(map[identity.ShardID]*shardUsage, len(previous))
+	for _, replica := range replicas {
+		if !replica.IsLeader {
+			continue
+		}
+		shardID := replica.Descriptor.GetShardID()
+		usage := previous[shardID]
+		if usage == nil {
+			usage = &shardUsage{}
+		} else if elapsed := now - usage.measuredTime; !usage.isExpected && elapsed > 0 && replica.RequestCount >= usage.requestCount {
+			usage.sampleCount = min(usage.sampleCount+1, rateSampleCount)
+			sample := float64(replica.RequestCount-usage.requestCount) / elapsed.Seconds()
+			usage.requestRate += (sample - usage.requestRate) / float64(usage.sampleCount)
+		}
+		usage.requestCount, usage.measuredTime, usage.isExpected = replica.RequestCount, now, false
+		meter.put(shardID, usage)
+	}
+	expected := meter.expected
+	meter.expected = nil
+	for _, shardID := range expected {
+		if usage := previous[shardID]; usage != nil && usage.isExpected && now < usage.measuredTime+arrivalTimeout {
+			meter.put(shardID, usage)
+		}
+	}
+}
+
+func (meter *usageMeter) put(shardID identity.ShardID, usage *shardUsage) {
+	meter.remove(shardID)
+	meter.shards[shardID] = usage
+	meter.load.Add(1, usage.requestRate)
+	if usage.isExpected {
+		meter.expected = append(meter.expected, shardID)
+	}
+}
+
+func (meter *usageMeter) remove(shardID identity.ShardID) {
+	if usage := meter.shards[shardID]; usage != nil {
+		meter.load.Add(-1, usage.requestRate)
+		delete(meter.shards, shardID)
+	}
+}
+
+// expectLeadership counts a leadership that a peer is about to transfer.
+func (meter *usageMeter) expectLeadership(shardID identity.ShardID, requestRate float64) {
+	meter.put(shardID, &shardUsage{
+		requestRate: requestRate, sampleCount: inheritedSampleCount, measuredTime: meter.clock.GetMonotonicTime(), isExpected: true,
+	})
+}
+
+// recordSplit divides the parent's rate evenly until the next measurement.
+func (meter *usageMeter) recordSplit(parentID identity.ShardID, childIDs []identity.ShardID) {
+	parent := meter.shards[parentID]
+	if parent == nil {
+		return
+	}
+	share := parent.requestRate / float64(len(childIDs)+1)
+	meter.put(parentID, &shardUsage{requestRate: share, requestCount: parent.requestCount, measuredTime: parent.measuredTime})
+	for _, childID := range childIDs {
+		meter.put(childID, &shardUsage{requestRate: share, measuredTime: meter.clock.GetMonotonicTime()})
+	}
+}
+
+// takeChanges returns the usages that the service does not know well enough.
+func (meter *usageMeter) takeChanges(replicas []store.ReplicaInfo) (changes []*directorypb.ShardUsage) {
+	hasChanged := func(old, current, minChange float64) bool {
+		return math.Abs(current-old) > max(minChange, reportedChangeFraction*old)
+	}
+	for _, replica := range replicas {
+		shardID := replica.Descriptor.GetShardID()
+		if !replica.IsLeader || !meter.isMeasured(shardID) {
+			continue
+		}
+		usage := meter.shards[shardID]
+		if usage.reported == nil || hasChanged(float64(usage.reported.Bytes), float64(replica.Bytes), reportedByteChange) ||
+			hasChanged(float64(usage.reported.RequestRate), usage.requestRate, reportedRateChange) {
+			usage.reported = &directorypb.ShardUsage{ShardId: uint64(shardID), Bytes: uint64(replica.Bytes), RequestRate: float32(usage.requestRate)}
+			changes = append(changes, usage.reported)
+		}
+	}
+	return changes
+}
+
+// forgetReports makes takeChanges return every usage again.
+func (meter *usageMeter) forgetReports() {
+	for _, usage := range meter.shards {
+		usage.reported = nil
+	}
+}

@@ -1,0 +1,133 @@
+// Package node assembles one Tidemark node without gRPC, for both the server and the simulation.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// Identity names a node and its cluster.
+type Identity struct {
+	ClusterID identity.ClusterID
+	NodeID    identity.NodeID
+}
+
+// Config is a node's settings and environment.
+type Config struct {
+	Identity Identity
+	// Founding is set on a founder until one Start has succeeded, and Seed on every start of a node
+	// that joined.
+	Founding      *directory.Founding
+	Seed          *directory.Seed
+	Address, Zone string
+	DataDirectory string
+
+	// MemoryBytes is divided into the store's budgets, unless Budgets is set.
+	MemoryBytes int64
+	Budgets     *store.Budgets
+	// History, ErasureDeadline and RecoveryTimeout are described in store.Options.
+	History, ErasureDeadline, RecoveryTimeout time.Duration
+	Tuning                                    directory.Tuning
+
+	Loop      env.Loop
+	Executor  env.Executor
+	FS        env.FS
+	Clock     *hlc.Clock
+	Transport transport.Transport
+	Witness   raftlog.Witness
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	// OnFailure runs on the loop after an error that the node must not survive, such as a failed fsync.
+	OnFailure func(error)
+}
+
+// Node is a running node. Its parts belong to Loop.
+type Node struct {
+	Loop        env.Loop
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Liveness    *liveness.Monitor
+	Endpoint    *rpc.Endpoint
+	// Routes has the data shards, and DirectoryRoutes the directory shard.
+	Routes, DirectoryRoutes *routing.Cache
+}
+
+// Start recovers the node from its data directory. It blocks, and is called before the loop runs.
+func Start(config Config) (*Node, error) {
+	if config.History <= 0 || config.ErasureDeadline <= config.History {
+		return nil, fmt.Errorf("history %s must be positive and shorter than the erasure deadline %s", config.History, config.ErasureDeadline)
+	}
+	nodeID := config.Identity.NodeID
+	node := &Node{Loop: config.Loop, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
+	node.Liveness = liveness.New(liveness.Options{
+		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
+		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
+	})
+	node.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Liveness: node.Liveness})
+
+	var err error
+	if node.Store, err = store.Open(node.makeStoreOptions(config)); err != nil {
+		return nil, err
+	}
+	node.Coordinator = coordinator.New(coordinator.Options{
+		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
+		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
+	})
+	node.Directory, err = directory.Open(directory.Options{
+		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
+		Founding: config.Founding, Seed: config.Seed, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
+		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
+		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
+		Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
+	})
+	if err != nil {
+		return nil, errors.Join(err, node.Close())
+	}
+	return node, nil
+}
+
+func (node *Node) makeStoreOptions(config Config) store.Options {
+	options := store.Options{
+		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
+		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
+		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
+		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
+		OnFailure: config.OnFailure,
+	}
+	if config.Budgets != nil {
+		options.Budgets = *config.Budgets
+	}
+	if config.Founding != nil {
+		options.InitialShards = config.Founding.GetDescriptors()
+	}
+	return options
+}
+
+// Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
+func (node *Node) Serve(request *pb.Request, respond store.Responder) {
+	if request.Direct {
+		node.Store.Serve(request, respond)
+	} else {
+		node.Coordinator.Serve(request, respond)
+	}
+}
+
+// Close releases the node's files. The loop and the executor must have stopped.
+func (node *Node) Close() error { return node.Store.Close() }
