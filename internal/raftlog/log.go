@@ -146,21 +146,21 @@ func (log *Log) getOrCreateGroup(key GroupKey) *Group {
 	return group
 }
 
-// FinishRecovery removes the groups that were not opened, and returns their number.
+// FinishRecovery removes the groups that were not opened, and returns their keys.
 // The log starts no write before this call.
-func (log *Log) FinishRecovery() int {
-	removedCount := 0
+func (log *Log) FinishRecovery() []GroupKey {
+	var removed []GroupKey
 	for _, group := range slices.Clone(log.groups) {
 		if !group.isOpened {
 			group.Remove()
-			removedCount++
+			removed = append(removed, group.key)
 		}
 	}
 	log.options.Loop.Post(func() {
 		log.submitBatch()
 		log.retireSegments()
 	})
-	return removedCount
+	return removed
 }
 
 // GetBytes returns the size of the live segments.

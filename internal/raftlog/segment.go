@@ -140,12 +140,13 @@ func (log *Log) createSegmentFile(first *batch) error {
 	return fileSystem.SyncDirectory(log.options.Directory)
 }
 
-// Rotate starts the erasure of everything appended so far: it removes the spare files, and seals
-// the active segment. Each sealed segment is then removed, not recycled, once no group pins it.
+// Rotate starts to raise GetLowestTimestamp: it removes the spare files, and seals the active segment
+// if that holds the lowest timestamp. Each sealed segment is then removed, not recycled, once no
+// group pins it.
 func (log *Log) Rotate() {
 	active := log.getActiveSegment()
 	log.eraseThrough = active.header.Number - 1
-	if active.own != noContents || active.stale != noContents || active.entryCount > 0 {
+	if lowest := log.GetLowestTimestamp(); lowest != hlc.MaxTimestamp && active.own.merge(active.stale).lowestTimestamp == lowest {
 		log.eraseThrough++
 		log.startSegment(active.header.Number+1, nil)
 		log.requestWrite()
