@@ -187,7 +187,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		}
 		store.recoveredTimestamp = max(store.recoveredTimestamp, local.replica.GetHighestLogTimestamp())
 	}
-	store.hasForgottenShards = store.log.FinishRecovery() > 0
+	store.hasForgottenShards = len(store.log.FinishRecovery()) > 0
 	return nil
 }
 
