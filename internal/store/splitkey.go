@@ -4,50 +4,91 @@ import (
 	"bytes"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
 const (
-	// One request in sampleInterval is sampled, and the last sampleCount samples are kept.
+	// The first sampleCount requests are sampled, and then one in sampleInterval replaces the oldest.
 	sampleInterval = 31
-	sampleCount    = 64
+	sampleCount    = 128
+	// A split by load leaves at least minSideSampleCount samples on each side, and divides at most
+	// maxDividedSampleCount: a divided write needs two-phase commit.
+	minSideSampleCount    = sampleCount / 5
+	maxDividedSampleCount = sampleCount / 16
+	// Among equally good keys, one that leaves this many samples on each side is preferred.
+	evenSideSampleCount = sampleCount * 2 / 5
+	// A shard that gets few requests keeps no samples.
+	unsampledRequestCount = 256
 )
 
-// loadSamples counts a shard's requests and remembers some of their keys.
+// requestExtent holds the lowest and the highest key that a request names.
+type requestExtent struct{ lowest, highest []byte }
+
+// loadSamples counts a shard's requests and remembers the extents of some.
 type loadSamples struct {
 	requestCount uint64
-	keys         [][]byte
+	extents      []requestExtent
 }
 
-func (load *loadSamples) recordRequest(key []byte) {
-	if load.requestCount++; load.requestCount%sampleInterval != 0 {
+// recordRequest counts request, whose routing key is key.
+func (load *loadSamples) recordRequest(key []byte, request *pb.Request) {
+	var sample *requestExtent
+	switch load.requestCount++; {
+	case load.requestCount <= unsampledRequestCount:
+		return
+	case len(load.extents) < sampleCount:
+		load.extents = append(load.extents, requestExtent{})
+		sample = &load.extents[len(load.extents)-1]
+	case load.requestCount%sampleInterval == 0:
+		sample = &load.extents[load.requestCount/sampleInterval%sampleCount]
+	default:
 		return
 	}
-	if len(load.keys) < sampleCount {
-		load.keys = append(load.keys, bytes.Clone(key))
-		return
-	}
-	sample := &load.keys[load.requestCount/sampleInterval%sampleCount]
-	*sample = append((*sample)[:0], key...)
-}
-
-// GetLoadSplitKey returns the shortest key that puts between a third and two thirds of the shard's
-// recent requests on each side, or nil if there is none or too few requests were sampled.
-func (store *Store) GetLoadSplitKey(id identity.ShardID) []byte {
-	local := store.shardsByID[id]
-	if local == nil || len(local.load.keys) < sampleCount {
-		return nil
-	}
-	keys := slices.SortedFunc(slices.Values(local.load.keys), bytes.Compare)
-	var best []byte
-	for distance := range sampleCount / 6 {
-		for _, index := range []int{sampleCount/2 - distance, sampleCount/2 + distance} {
-			if separator := findSeparator(keys[index-1], keys[index]); separator != nil && (best == nil || len(separator) < len(best)) {
-				best = separator
-			}
+	highest := key
+	for _, mutation := range request.Write.GetMutations() {
+		if bytes.Compare(mutation.Key, highest) > 0 {
+			highest = mutation.Key
 		}
 	}
-	return bytes.Clone(best)
+	if end := request.Scan.GetSpan().GetEnd(); len(end) > 0 {
+		highest = end
+	}
+	sample.lowest, sample.highest = append(sample.lowest[:0], key...), append(sample.highest[:0], highest...)
+}
+
+// GetLoadSplitKey returns a key that divides the shard's recent requests, or nil if there is none
+// or too few requests were sampled.
+func (store *Store) GetLoadSplitKey(id identity.ShardID) []byte {
+	local := store.shardsByID[id]
+	if local == nil || len(local.load.extents) < sampleCount {
+		return nil
+	}
+	if key := local.load.findSplitKey(); local.span.ContainsKey(key) {
+		return bytes.Clone(key)
+	}
+	return nil
+}
+
+// findSplitKey considers the shortest separator before each sample. It prefers an even split, and
+// then a short key, which is normally the boundary of a tenant or channel.
+func (load *loadSamples) findSplitKey() (best []byte) {
+	extents := slices.SortedFunc(slices.Values(load.extents), func(left, right requestExtent) int { return bytes.Compare(left.lowest, right.lowest) })
+	var bestSideCount int
+	for index := minSideSampleCount; index <= len(extents)-minSideSampleCount; index++ {
+		key := findSeparator(extents[index-1].lowest, extents[index].lowest)
+		dividedCount := 0
+		for _, extent := range extents[:index] {
+			if bytes.Compare(extent.highest, key) >= 0 {
+				dividedCount++
+			}
+		}
+		sideCount := min(index, len(extents)-index, evenSideSampleCount)
+		if key != nil && dividedCount <= maxDividedSampleCount && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
+			best, bestSideCount = key, sideCount
+		}
+	}
+	return best
 }
 
 // findSeparator returns the shortest prefix of upper that is above lower, or nil if they are equal.
