@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// InitialIndex and InitialTerm are the applied position of a new or split-off shard.
+	// InitialIndex is the applied index of a new or split-off shard.
 	InitialIndex = 10
-	InitialTerm  = 5
+	// InitialTerm is the term of InitialIndex.
+	InitialTerm = 5
 
 	// InitialClusterVersion is the cluster version of a new cluster's shards.
 	InitialClusterVersion = 1

@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -15,16 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 )
-
-const (
-	// DefaultPageRows is the row limit of a scan that names none.
-	DefaultPageRows = 1000
-	// MaxPageBytes ends a page. The row that reaches it is the last.
-	MaxPageBytes = 1 << 20
-)
-
-// ErrClosed is returned by Apply if the tree was closed first.
-var ErrClosed = errors.New("the shard's tree is closed")
 
 // acquireView returns a view in which span has its final contents at readTimestamp. Callers wait
 // for that condition first; the checks here are repeated on the state that is actually read.
@@ -106,7 +95,7 @@ func (builder *pageBuilder) addRow(key, value []byte, timestamp hlc.Timestamp) b
 	keyEnd := len(rows)
 	rows = append(binary.AppendUvarint(append(rows, tagValue), uint64(len(value))), value...)
 	builder.encodedRows = binary.LittleEndian.AppendUint64(append(rows, tagTimestamp), uint64(timestamp))
-	if builder.rowCount++; builder.rowCount == builder.limit || len(builder.encodedRows) >= MaxPageBytes {
+	if builder.rowCount++; builder.rowCount == builder.limit || len(builder.encodedRows) >= pb.MaxPageBytes {
 		builder.isFull, builder.lastKey = true, builder.encodedRows[keyEnd-len(key):keyEnd]
 	}
 	return !builder.isFull
@@ -140,7 +129,7 @@ func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestam
 	defer pageBuilders.Put(builder)
 	*builder = pageBuilder{encodedRows: builder.encodedRows[:0], limit: request.Limit, visitRow: builder.visitRow}
 	if builder.limit == 0 {
-		builder.limit = DefaultPageRows
+		builder.limit = pb.DefaultPageRows
 	}
 	if err := view.Scan(span, readTimestamp, request.Reverse, builder.visitRow); err != nil {
 		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)

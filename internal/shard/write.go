@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -111,7 +112,7 @@ func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Ti
 	machine.insertTombstones()
 	view := machine.tree.AcquireView()
 	if view == nil {
-		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, ErrClosed)
+		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, lsm.ErrClosed)
 	}
 	defer view.Release()
 	_, version, isFound, err := view.Get(precondition.Key, timestamp)

@@ -1,0 +1,167 @@
+package shard
+
+import (
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+var goldenWrites = []*pb.WriteRequest{
+	{
+		Id: &pb.RequestId{ClientId: 1, Sequence: 3, Timestamp: 4}, LowestUnansweredSequence: 2,
+		Mutations: []*pb.Mutation{{Key: []byte("a"), Value: []byte("xy")}, {Key: []byte("b"), Delete: true}},
+	},
+	{Id: &pb.RequestId{ClientId: 1, Sequence: 4}, RangeDeletes: []*pb.Span{{Start: []byte("c"), End: []byte("d")}}, Cutoff: 9},
+}
+
+const goldenEntry = "01" + "02" + "02000000" + "0a00000000000000" +
+	"01" + "1a000000" + "0100000000000000" + "0400000000000000" + "03" + "02" + "0161" + "037879" + "0162" + "00" +
+	"02" + "20000000" + "0a1e" + "0a0b0901000000000000001004" + "22060a0163120164" + "290900000000000000"
+
+const goldenMetadata = "0801" + "120e080220012a060881808080103002" + "180b" + "2006" + "290b00000000000000" + "3801" +
+	"52270a0b090100000000000000100412060a0163120164190900000000000000210b00000000000000" +
+	"62400901000000000000001002190400000000000000" +
+	"22140803110400000000000000210a00000000000000" + "22140804210b00000000000000290900000000000000"
+
+func encodeCommand(timestamp hlc.Timestamp, command *shardpb.Command) []byte {
+	var builder EntryBuilder
+	builder.AddCommand(command)
+	return builder.Finish(timestamp)
+}
+
+func decodeHex(t testing.TB, text string) []byte {
+	data, err := hex.DecodeString(text)
+	require.NoError(t, err)
+	return data
+}
+
+func TestGoldenEntryAndMetadata(t *testing.T) {
+	var builder EntryBuilder
+	for _, request := range goldenWrites {
+		builder.AddWrite(request)
+	}
+	require.Equal(t, goldenEntry, hex.EncodeToString(builder.Finish(10)))
+	require.Zero(t, builder.GetCount()+builder.GetSize())
+
+	entry := makeEntry(0, decodeHex(t, goldenEntry))
+	header, commands, err := DecodeEntry(entry)
+	require.NoError(t, err)
+	require.Equal(t, EntryHeader{FirstTimestamp: 10, LastTimestamp: 11, CommandCount: 2, MayBlock: true}, header)
+	for index, expected := range goldenWrites {
+		require.True(t, proto.Equal(expected, commands[index].GetWrite()), "command %d is %v", index, commands[index])
+	}
+
+	machine := newTestNode(t, 0).machines[firstShardID]
+	_, err = machine.Apply([]*raftpb.Entry{entry}, false)
+	require.NoError(t, err)
+	require.Equal(t, goldenMetadata, hex.EncodeToString(encodeMetadata(machine.GetState(), &machine.results)))
+	state, err := ReadCheckpointState(decodeHex(t, goldenMetadata))
+	require.NoError(t, err)
+	require.Equal(t, hlc.Timestamp(11), state.HighestTimestamp)
+}
+
+// A resolve stamped at or below its commit timestamp would let a later put be ordered before the write.
+func TestCommandsAreStampedAboveTheTimestampsThatTheyName(t *testing.T) {
+	for _, command := range []*shardpb.Command{
+		{Kind: &shardpb.Command_Write{Write: &pb.WriteRequest{RangeDeletes: []*pb.Span{{}}, Cutoff: 200}}},
+		{Kind: &shardpb.Command_Prepare{Prepare: &shardpb.Prepare{Part: &pb.WriteRequest{Cutoff: 200}}}},
+		{Kind: &shardpb.Command_Decide{Decide: &shardpb.Decide{HighestPrepareTimestamp: 200}}},
+		{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{CommitTimestamp: 200}}},
+	} {
+		var builder EntryBuilder
+		builder.AddCommand(command)
+		require.Equal(t, hlc.Timestamp(201), builder.GetMinTimestamp())
+		require.Panics(t, func() { builder.Finish(200) })
+		data := builder.Finish(201)
+		data[6] = 200
+		_, err := newTestNode(t, 0).machines[firstShardID].Apply([]*raftpb.Entry{makeEntry(0, data)}, false)
+		require.ErrorContains(t, err, "has timestamp 200, expected one above 200")
+	}
+}
+
+func TestApplyRefusesWhatItCannotInterpret(t *testing.T) {
+	golden := decodeHex(t, goldenEntry)
+	for expected, entries := range map[string][]*raftpb.Entry{
+		"format version 2":                        {makeEntry(0, append([]byte{2}, golden[1:]...))},
+		"flags 0x4":                               {makeEntry(0, append([]byte{1, 4}, golden[2:]...))},
+		"command encoding 3":                      {makeEntry(0, slices.Concat(golden[:entryHeaderBytes], []byte{3}, golden[entryHeaderBytes+1:]))},
+		"but 31 remain":                           {makeEntry(0, golden[:len(golden)-1])},
+		"1 bytes follow":                          {makeEntry(0, append(slices.Clone(golden), 0))},
+		"a kind that needs a newer binary":        {makeEntry(0, encodeCommand(1, &shardpb.Command{}))},
+		"expected index 11":                       {makeEntry(1, golden)},
+		"not above the highest applied timestamp": {makeEntry(0, golden), makeEntry(1, golden)},
+		"cluster version 999 needs a newer binary": {makeEntry(0, encodeCommand(1, &shardpb.Command{
+			Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: 999}},
+		}))},
+	} {
+		machine := newTestNode(t, 0).machines[firstShardID]
+		_, err := machine.Apply(entries, false)
+		require.ErrorContains(t, err, expected)
+		require.EqualValues(t, InitialIndex, machine.GetState().AppliedIndex)
+	}
+	_, err := DecodeMetadata([]byte{0x08, 2})
+	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestMembershipChangeChecksTheGenerationAndBlocksSplits(t *testing.T) {
+	node := newTestNode(t, 0)
+	machine := node.machines[firstShardID]
+	replicas := append(slices.Clone(machine.GetState().Descriptor.Replicas), &pb.ReplicaDescriptor{Id: 2<<32 | 2, Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER})
+	change := &shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: &shardpb.ChangeReplicas{Generation: 1, Replicas: replicas, NextReplicaSequence: 3}}}
+	for index, expected := range []string{"at 1", "WRONG_SHARD"} {
+		data, err := proto.Marshal(&raftpb.ConfChangeV2{Context: encodeCommand(hlc.Timestamp(index+1), change)})
+		require.NoError(t, err)
+		entry := makeEntry(index, data)
+		entry.Type = raftpb.EntryConfChangeV2.Enum()
+		outcome, err := machine.Apply([]*raftpb.Entry{entry}, false)
+		require.NoError(t, err)
+		require.Equal(t, expected, formatResult(outcome.Results[0][0]))
+		require.EqualValues(t, 2, machine.GetState().Descriptor.Generation)
+		require.Len(t, machine.GetState().Descriptor.Replicas, 2)
+	}
+	split := &shardpb.Command{Kind: &shardpb.Command_Split{Split: &shardpb.Split{Generation: 2, Keys: [][]byte{[]byte("m")}, ShardIds: []uint64{3}}}}
+	outcome, err := machine.Apply([]*raftpb.Entry{makeEntry(2, encodeCommand(3, split))}, false)
+	require.NoError(t, err)
+	require.Equal(t, "UNAVAILABLE", formatResult(outcome.Results[0][0]))
+}
+
+func FuzzApply(f *testing.F) {
+	f.Add(decodeHex(f, goldenEntry))
+	id := goldenWrites[1].Id
+	for _, command := range []*shardpb.Command{
+		{Kind: &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(goldenWrites[1], keyspan.Span{})}},
+		{Kind: &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: id, Commit: true}}},
+		{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: id, CommitTimestamp: 9}}},
+		{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: 9}}},
+		{Kind: &shardpb.Command_Split{Split: &shardpb.Split{Generation: 1, Keys: [][]byte{[]byte("m")}, ShardIds: []uint64{3}}}},
+	} {
+		f.Add(encodeCommand(10, command))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, machine := makeEntry(0, data), newTestNode(t, 0).machines[firstShardID]
+		_, commands, decodeError := DecodeEntry(entry)
+		if outcome, err := machine.Apply([]*raftpb.Entry{entry}, true); err == nil {
+			require.NoError(t, decodeError)
+			require.Len(t, outcome.Results[0], len(commands))
+		}
+	})
+}
+
+func FuzzDecodeMetadata(f *testing.F) {
+	f.Add(decodeHex(f, goldenMetadata))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if machine, err := Open(nil, data); err == nil {
+			_, err = DecodeMetadata(encodeMetadata(machine.GetState(), &machine.results))
+			require.NoError(t, err)
+		}
+	})
+}
