@@ -23,6 +23,7 @@ const (
 	Admin_GetClusterStatus_FullMethodName = "/tidemark.v1.Admin/GetClusterStatus"
 	Admin_Verify_FullMethodName           = "/tidemark.v1.Admin/Verify"
 	Admin_Recover_FullMethodName          = "/tidemark.v1.Admin/Recover"
+	Admin_FinalizeVersion_FullMethodName  = "/tidemark.v1.Admin/FinalizeVersion"
 )
 
 // AdminClient is the client API for Admin service.
@@ -40,6 +41,9 @@ type AdminClient interface {
 	// Recover lets restarted replicas elect leaders without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
+	// every node supports that version.
+	FinalizeVersion(ctx context.Context, in *FinalizeVersionRequest, opts ...grpc.CallOption) (*FinalizeVersionResponse, error)
 }
 
 type adminClient struct {
@@ -99,6 +103,16 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) FinalizeVersion(ctx context.Context, in *FinalizeVersionRequest, opts ...grpc.CallOption) (*FinalizeVersionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeVersionResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -114,6 +128,9 @@ type AdminServer interface {
 	// Recover lets restarted replicas elect leaders without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
+	// every node supports that version.
+	FinalizeVersion(context.Context, *FinalizeVersionRequest) (*FinalizeVersionResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -135,6 +152,9 @@ func (UnimplementedAdminServer) Verify(*VerifyRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) FinalizeVersion(context.Context, *FinalizeVersionRequest) (*FinalizeVersionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeVersion not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -222,6 +242,24 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeVersion(ctx, req.(*FinalizeVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -240,6 +278,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "FinalizeVersion",
+			Handler:    _Admin_FinalizeVersion_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

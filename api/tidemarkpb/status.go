@@ -32,3 +32,16 @@ func (failure *Error) GRPCStatus() *status.Status {
 	}
 	return plain
 }
+
+// DescribeState returns "up", or the most serious thing that is wrong with the node.
+func (node *NodeStatus) DescribeState() string {
+	switch {
+	case node.Error != "":
+		return "unreachable"
+	case node.LeadRestriction != "":
+		return node.LeadRestriction
+	case !node.IsReady:
+		return "catching up"
+	}
+	return "up"
+}

@@ -44,7 +44,9 @@ The batch's puts survive its own range deletes.`,
 			if err != nil {
 				return newInputError("%s: %w", arguments[0], err)
 			}
-			batch.SetCutoff(client.Timestamp(cutoff))
+			if cutoff != 0 {
+				batch.SetCutoff(client.Timestamp(cutoff))
+			}
 			if purgeName != "" {
 				batch.SetPurgeName(purgeName)
 			}

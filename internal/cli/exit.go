@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -59,6 +60,7 @@ var exitCodeByErrorCode = map[pb.ErrorCode]int{
 
 var exitCodeByStatusCode = map[codes.Code]int{
 	codes.InvalidArgument:   exitInvalidInput,
+	codes.OutOfRange:        exitInvalidInput,
 	codes.Unavailable:       exitUnavailable,
 	codes.DeadlineExceeded:  exitUnavailable,
 	codes.ResourceExhausted: exitUnavailable,
@@ -78,4 +80,16 @@ func getExitCode(err error) int {
 		code = exitUnavailable
 	}
 	return max(code, exitFailure)
+}
+
+// describeError returns the error's text, without the prefix that gRPC adds to a server's message.
+func describeError(err error) string {
+	type statusError interface {
+		error
+		GRPCStatus() *status.Status
+	}
+	if failure, found := errors.AsType[statusError](err); found {
+		return strings.Replace(err.Error(), failure.Error(), failure.GRPCStatus().Message(), 1)
+	}
+	return err.Error()
 }

@@ -2,10 +2,8 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -87,14 +85,5 @@ func (app *app) formatKey(key []byte, isTuple bool) string {
 	if err != nil {
 		return app.formatData(key)
 	}
-	texts := make([]string, len(elements))
-	for index, element := range elements {
-		switch element.(type) {
-		case int64, uint64:
-			texts[index] = fmt.Sprint(element)
-		default:
-			texts[index] = fmt.Sprintf("%#v", element)
-		}
-	}
-	return strings.Join(texts, ",")
+	return elements.String()
 }

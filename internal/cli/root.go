@@ -91,7 +91,7 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintf(stderr, "Error: %v\n", err)
+	fmt.Fprintf(stderr, "Error: %s\n", describeError(err))
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitInvalidInput

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -29,7 +29,7 @@ func (app *app) getClusterStatus(ctx context.Context, admin pb.AdminClient) (*pb
 	defer cancel()
 	cluster, err := admin.GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
 	if err != nil {
-		return nil, newExitError(getExitCode(err), "no status from %v: %s", app.endpoints, status.Convert(err).Message())
+		return nil, fmt.Errorf("no status from %s: %w", strings.Join(app.endpoints, ","), err)
 	}
 	return cluster, nil
 }
@@ -70,7 +70,7 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	} else {
 		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
 	}
-	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return describeNodeState(node) == "up" })
+	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return node.DescribeState() == "up" })
 	var answerCount int
 	for _, node := range cluster.Nodes {
 		if node.Error == "" {
@@ -99,18 +99,6 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	app.printShardProblems(writer, cluster.Shards)
 }
 
-func describeNodeState(node *pb.NodeStatus) string {
-	switch {
-	case node.Error != "":
-		return "unreachable"
-	case node.LeadRestriction != "":
-		return node.LeadRestriction
-	case !node.IsReady:
-		return "catching up"
-	}
-	return "up"
-}
-
 func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {
 	fmt.Fprintln(writer)
 	printRow(writer, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "DISK FREE", "MEMORY", "UPTIME")
@@ -120,10 +108,10 @@ func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {
 			zone = "-"
 		}
 		if node.Error != "" {
-			printRow(writer, node.NodeId, node.Address, zone, describeNodeState(node), "-", "-", "-", "-", "-", "-")
+			printRow(writer, node.NodeId, node.Address, zone, node.DescribeState(), "-", "-", "-", "-", "-", "-")
 			continue
 		}
-		printRow(writer, node.NodeId, node.Address, zone, describeNodeState(node), node.ReplicaCount, node.LeaderCount,
+		printRow(writer, node.NodeId, node.Address, zone, node.DescribeState(), node.ReplicaCount, node.LeaderCount,
 			formatByteCount(node.StoredBytes), formatByteCount(node.DiskAvailableBytes), formatByteCount(node.ResidentBytes),
 			time.Duration(node.UptimeNanoseconds).Round(time.Second))
 	}

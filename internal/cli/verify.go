@@ -82,6 +82,12 @@ func (app *app) verifyReplicas(ctx context.Context, request *pb.VerifyRequest) (
 	if err != nil {
 		return nil, err
 	}
+	// The comparison has no time limit, but finding a node that answers has.
+	probeContext, cancel := app.newRequestContext(ctx)
+	defer cancel()
+	if _, err := admin.GetNodeStatus(probeContext, &pb.GetNodeStatusRequest{OmitCounters: true}); err != nil {
+		return nil, err
+	}
 	stream, err := admin.Verify(ctx, request)
 	if err != nil {
 		return nil, err

@@ -79,13 +79,14 @@ type Cluster struct {
 
 // state is the content of cluster.json.
 type state struct {
-	FormatVersion int      `json:"format_version"`
-	BasePort      int      `json:"base_port"`
-	ZoneCount     int      `json:"zone_count"`
-	MemoryBytes   int64    `json:"memory_bytes"`
-	JoinAddresses []string `json:"join_addresses"`
-	Settings      []string `json:"settings"`
-	Nodes         []*Node  `json:"nodes"`
+	FormatVersion int                `json:"format_version"`
+	ClusterID     identity.ClusterID `json:"cluster_id,string"`
+	BasePort      int                `json:"base_port"`
+	ZoneCount     int                `json:"zone_count"`
+	MemoryBytes   int64              `json:"memory_bytes"`
+	JoinAddresses []string           `json:"join_addresses"`
+	Settings      []string           `json:"settings"`
+	Nodes         []*Node            `json:"nodes"`
 }
 
 // Node is one data directory and its address.

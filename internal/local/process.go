@@ -20,6 +20,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
 const pollInterval = 25 * time.Millisecond
@@ -120,10 +121,10 @@ func (cluster *Cluster) StartProcess(node *Node) error {
 func (cluster *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(32)
-	ids := make([]identity.NodeID, len(nodes))
+	statuses := make([]*pb.NodeStatus, len(nodes))
 	for index, node := range nodes {
 		group.Go(func() (err error) {
-			ids[index], err = node.waitUntilReady(ctx)
+			statuses[index], err = node.waitUntilReady(ctx)
 			return err
 		})
 	}
@@ -133,36 +134,38 @@ func (cluster *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) erro
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
 	for index, node := range nodes {
-		if node.ID != ids[index] {
-			node.ID = ids[index]
+		cluster.state.ClusterID = identity.ClusterID(statuses[index].ClusterId)
+		// Other goroutines may read an ID that does not change.
+		if id := identity.NodeID(statuses[index].NodeId); node.ID != id {
+			node.ID = id
 		}
 	}
 	return cluster.writeState()
 }
 
-func (node *Node) waitUntilReady(ctx context.Context) (identity.NodeID, error) {
+func (node *Node) waitUntilReady(ctx context.Context) (*pb.NodeStatus, error) {
 	connection, err := node.Dial()
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer connection.Close()
 	reason := "it has not answered"
 	for {
 		if err := node.GetExitError(); err != nil {
-			return 0, err
+			return nil, err
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, 5*time.Second)
 		status, err := pb.NewAdminClient(connection).GetNodeStatus(attemptContext, &pb.GetNodeStatusRequest{OmitCounters: true})
 		cancel()
 		if status.GetIsReady() {
-			return identity.NodeID(status.NodeId), nil
+			return status, nil
 		} else if err == nil {
 			reason = "its replicas wait for their peers"
 		} else if ctx.Err() == nil {
 			reason = err.Error()
 		}
 		if err := sleep(ctx, pollInterval); err != nil {
-			return 0, fmt.Errorf("the node at %s is not ready: %s (see %s): %w", node.Address, reason, node.LogPath, err)
+			return nil, fmt.Errorf("the node at %s is not ready: %s (see %s): %w", node.Address, reason, node.LogPath, err)
 		}
 	}
 }
@@ -282,6 +285,28 @@ func (cluster *Cluster) Kill() error { return cluster.forEachNode((*Node).Kill) 
 // Stop stops every node.
 func (cluster *Cluster) Stop(ctx context.Context) error {
 	return cluster.forEachNode(func(node *Node) error { return node.Stop(ctx) })
+}
+
+// RemoveWitnesses deletes the nodes' files on tmpfs, as a reboot does. The nodes must be down.
+func (cluster *Cluster) RemoveWitnesses() error {
+	var highestID identity.NodeID
+	for _, node := range cluster.Nodes {
+		highestID = max(highestID, node.ID)
+	}
+	for id := range highestID {
+		if err := os.RemoveAll(raftlog.GetWitnessPath(cluster.state.ClusterID, id+1)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Destroy kills the nodes, and deletes their witnesses and the cluster's directory.
+func (cluster *Cluster) Destroy() error {
+	if err := cluster.Kill(); err != nil {
+		return err
+	}
+	return errors.Join(cluster.RemoveWitnesses(), os.RemoveAll(cluster.options.Directory))
 }
 
 func (cluster *Cluster) forEachNode(action func(*Node) error) error {

@@ -41,6 +41,7 @@ func StartCluster(t testing.TB, options local.Options) *local.Cluster {
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		require.NoError(t, cluster.Kill())
+		require.NoError(t, cluster.RemoveWitnesses())
 		for _, node := range cluster.Nodes {
 			const tailBytes = 4096
 			content, _ := os.ReadFile(node.LogPath)

@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"encoding/hex"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/server"
+)
+
+func init() { registerCommand(groupRun, newStartCommand) }
+
+// newSettingsFlags returns the flags that "start" and "local start" share, bound to config.
+func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
+	addDuration := func(target *time.Duration, name string, defaultValue time.Duration, usage string) {
+		*target = defaultValue
+		flags.Var((*durationFlag)(target), name, usage)
+	}
+	addDuration(&config.History, "history", 4*time.Hour, "how far back reads at a timestamp can go")
+	addDuration(&config.ErasureDeadline, "erasure-deadline", 24*time.Hour, "deleted data leaves every disk within this time")
+	addDuration(&config.MaxClockOffset, "max-clock-offset", 500*time.Millisecond, "a node whose clock is further from its peers' does not lead")
+	addDuration(&config.RecoveryTimeout, "recovery-timeout", 0, "run 'tidemark recover' automatically after this wait, with its risk (default: never)")
+	addDuration(&config.Tuning.RepairDelay, "repair-delay", directory.DefaultRepairDelay, "rebuild an unreachable node's replicas elsewhere after this time")
+	config.SplitBytes = directory.DefaultSplitBytes
+	flags.Var((*sizeFlag)(&config.SplitBytes), "split-size", "split a shard above this size")
+	flags.BoolVar(&config.Tuning.DisableBalancing, "disable-balancing", false, "do not split, move or transfer shards only to balance load")
+	flags.Uint32Var(&config.Tuning.MaxVersion, "max-version", 0, "claim support for this cluster version, to test upgrades")
+	_ = flags.MarkHidden("max-version")
+	flags.TextVar(logLevel, "log-level", slog.LevelInfo, "the lowest `level` that is logged: debug, info, warn or error")
+	return flags
+}
+
+// splitFlags give the shard boundaries of a new cluster.
+type splitFlags struct {
+	keys []string
+	path string
+}
+
+func (flags *splitFlags) addTo(set *pflag.FlagSet) {
+	set.StringSliceVar(&flags.keys, "split-keys", nil, "the shard boundaries of a new cluster (default: one shard, which splits as it grows)")
+	set.StringVar(&flags.path, "split-keys-file", "", "a `file` of further boundaries, one per line, in hexadecimal")
+}
+
+func (flags *splitFlags) getKeys(app *app) (keys [][]byte, err error) {
+	for _, text := range flags.keys {
+		key, err := app.parseData("--split-keys", text)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	if flags.path != "" {
+		input, err := app.openInput(flags.path)
+		if err != nil {
+			return nil, err
+		}
+		err = readLines(input, func(line []byte) error {
+			key, err := hex.AppendDecode(nil, line)
+			keys = append(keys, key)
+			return err
+		})
+		if err != nil {
+			return nil, newInputError("%s: %w", flags.path, err)
+		}
+	}
+	return keys, nil
+}
+
+func newStartCommand(app *app) *cobra.Command {
+	var config server.Config
+	var splits splitFlags
+	var configPath, logFormat string
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "start",
+		Short: "Run one node",
+		Long: `Run one node, until SIGTERM or SIGINT.
+
+Give every node the same --join: the addresses of the cluster's first five nodes. Those create the
+cluster once all five run, and every other node joins it.
+
+Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of the --config file
+(data-dir). A flag overrides the environment, which overrides the file.`,
+		Args: cobra.NoArgs,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command.Flags()); err != nil || configPath == "" {
+				return err
+			}
+			return applyConfigFile(command.Flags(), configPath)
+		},
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Logger, err = newLogger(app.stderr, logFormat, logLevel); err != nil {
+				return err
+			}
+			if config.SplitKeys, err = splits.getKeys(app); err != nil {
+				return err
+			}
+			if err := completeAddresses(&config); err != nil {
+				return err
+			}
+			if config.DataDirectory == "" {
+				return newInputError("--data-dir is required")
+			}
+			if !command.Flags().Changed("memory") {
+				if config.MemoryBytes, err = local.GetDefaultMemoryBytes(); err != nil {
+					return err
+				}
+			}
+			if err := config.Validate(); err != nil {
+				return newInputError("%w", err)
+			}
+			config.Hooks = app.hooks
+			return server.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "", "a YAML `file` of flag names and values")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "the `directory` of the node's files (required)")
+	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "the `host:port` for clients, peers and HTTP")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "the `host:port` at which others reach this node (default: --listen)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "the addresses of the cluster's first five nodes (required for a new node)")
+	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain, such as a rack or availability zone")
+	flags.Var((*sizeFlag)(&config.MemoryBytes), "memory", "the node's memory budget (default: half of the machine's or container's)")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	splits.addTo(flags)
+	flags.AddFlagSet(newSettingsFlags(&config, &logLevel))
+	return command
+}
+
+func completeAddresses(config *server.Config) error {
+	if config.AdvertiseAddress == "" {
+		config.AdvertiseAddress = config.ListenAddress
+	}
+	if err := normalizeAddresses("--listen", []string{config.ListenAddress}); err != nil {
+		return err
+	}
+	if err := normalizeAddresses("--advertise", []string{config.AdvertiseAddress}); err != nil {
+		return err
+	}
+	err := normalizeAddresses("--join", config.JoinAddresses)
+	slices.Sort(config.JoinAddresses)
+	config.JoinAddresses = slices.Compact(config.JoinAddresses)
+	return err
+}
+
+func newLogger(writer io.Writer, format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(writer, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(writer, options)), nil
+	}
+	return nil, newInputError("--log-format is %q, expected text or json", format)
+}
+
+// formatSetting returns a flag as one argument, without rounding its value.
+func formatSetting(flag *pflag.Flag) string {
+	if size, isSize := flag.Value.(*sizeFlag); isSize {
+		return fmt.Sprintf("--%s=%d", flag.Name, *size)
+	}
+	return "--" + flag.Name + "=" + flag.Value.String()
+}

@@ -1,0 +1,225 @@
+package server
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+const (
+	// statusTimeout is how long a node may take to report its status before it counts as unreachable.
+	statusTimeout = 3 * time.Second
+	// recoveryPeriod is how long one Recover call permits recovery elections.
+	recoveryPeriod = 30 * time.Second
+)
+
+var (
+	nodeStatusMethod = rpc.NewMethod[pb.GetNodeStatusRequest, pb.NodeStatus](64)
+	recoverMethod    = rpc.NewMethod[pb.RecoverRequest, pb.RecoverResponse](65)
+	digestMethod     = rpc.NewMethod[pb.ShardVerification, pb.ReplicaDigest](66)
+)
+
+func init() {
+	registerService(func(server *Server) {
+		pb.RegisterAdminServer(server.grpcServer, &adminService{server: server})
+		endpoint := server.node.Endpoint
+		nodeStatusMethod.Handle(endpoint, func(_ identity.NodeID, request *pb.GetNodeStatusRequest, respond func(*pb.NodeStatus)) {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+				defer cancel()
+				if status, err := server.getNodeStatus(ctx, request); err == nil {
+					server.loop.Post(func() { respond(status) })
+				}
+			}()
+		})
+		recoverMethod.Handle(endpoint, func(from identity.NodeID, _ *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
+			server.logger.Warn("an operator permits elections without the missing voters", "through_node_id", from, "duration", recoveryPeriod)
+			server.node.Store.AllowRecovery(recoveryPeriod)
+			respond(&pb.RecoverResponse{})
+		})
+		digestMethod.Handle(endpoint, server.handleDigest)
+	})
+}
+
+type adminService struct {
+	pb.UnimplementedAdminServer
+	server *Server
+}
+
+func (service *adminService) GetNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	return service.server.getNodeStatus(ctx, request)
+}
+
+func (service *adminService) GetClusterStatus(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	return service.server.getClusterStatus(ctx, request)
+}
+
+func (service *adminService) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
+	replies, err := callEveryNode(ctx, service.server, recoverMethod, request)
+	response := &pb.RecoverResponse{}
+	for _, reply := range replies {
+		if reply.err == nil {
+			response.NodeIds = append(response.NodeIds, reply.node.Id)
+		}
+	}
+	return response, err
+}
+
+func (service *adminService) FinalizeVersion(ctx context.Context, request *pb.FinalizeVersionRequest) (*pb.FinalizeVersionResponse, error) {
+	if request.Version == 0 {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "version is 0, expected at least 1")
+	}
+	return callOnLoop(ctx, service.server, func(done func(*pb.FinalizeVersionResponse, *pb.Error)) {
+		service.server.node.Directory.FinalizeVersion(request.Version, func(failure *pb.Error) { done(&pb.FinalizeVersionResponse{}, failure) })
+	})
+}
+
+// nodeReply is one node's answer to callEveryNode.
+type nodeReply[Response any] struct {
+	node     *directorypb.NodeRecord
+	response Response
+	err      error
+}
+
+// callEveryNode calls the cluster's members, as this node last knew them, in order of ID.
+func callEveryNode[Request, Response rpc.Message](ctx context.Context, server *Server, method rpc.Method[Request, Response],
+	request Request) ([]nodeReply[Response], error) {
+	return callOnLoop(ctx, server, func(done func([]nodeReply[Response], *pb.Error)) {
+		members := server.listMembers()
+		replies, remainingCount := make([]nodeReply[Response], len(members)), len(members)
+		for index, member := range members {
+			method.Call(server.node.Endpoint, identity.NodeID(member.Id), request, statusTimeout, func(response Response, err error) {
+				replies[index] = nodeReply[Response]{member, response, err}
+				if remainingCount--; remainingCount == 0 {
+					done(replies, nil)
+				}
+			})
+		}
+	})
+}
+
+// listMembers returns this node and every other that may hold a replica. It runs on the loop.
+func (server *Server) listMembers() []*directorypb.NodeRecord {
+	ownID := uint32(server.identity.Load().NodeID)
+	members := []*directorypb.NodeRecord{{Id: ownID, Address: server.config.AdvertiseAddress, Zone: server.config.Zone}}
+	for _, record := range server.node.Directory.ListNodes() {
+		if record.Id != ownID && !directory.IsRemoved(record) {
+			members = append(members, record)
+		}
+	}
+	slices.SortFunc(members, func(left, right *directorypb.NodeRecord) int { return int(left.Id) - int(right.Id) })
+	return members
+}
+
+func (server *Server) listRoutes(ctx context.Context, span keyspan.Span) ([]*pb.Route, error) {
+	return callOnLoop(ctx, server, func(done func([]*pb.Route, *pb.Error)) { done(server.node.Routes.List(span), nil) })
+}
+
+func (server *Server) getClusterStatus(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	routes, err := server.listRoutes(ctx, keyspan.Span{})
+	if err != nil {
+		return nil, err
+	}
+	replies, err := callEveryNode(ctx, server, nodeStatusMethod, &pb.GetNodeStatusRequest{IncludeReplicas: true, OmitCounters: !request.IncludeCounters})
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]*pb.NodeStatus, len(replies))
+	for index, reply := range replies {
+		if nodes[index] = reply.response; reply.err != nil {
+			nodes[index] = &pb.NodeStatus{NodeId: reply.node.Id, Address: reply.node.Address, Zone: reply.node.Zone, Error: reply.err.Error()}
+		}
+	}
+	cluster, stored := summarizeCluster(nodes, routes, request.IncludeHealthyShards), server.identity.Load()
+	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
+	for _, node := range nodes {
+		node.Replicas = nil
+	}
+	return cluster, nil
+}
+
+func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStatusRequest) (*pb.NodeStatus, error) {
+	status, err := callOnLoop(ctx, server, func(done func(*pb.NodeStatus, *pb.Error)) { done(server.describeReplicas(), nil) })
+	if err != nil {
+		return nil, err
+	}
+	if !request.IncludeReplicas {
+		status.Replicas = nil
+	}
+	if !request.OmitCounters {
+		if status.Counters, err = server.metrics.gatherCounters(); err != nil {
+			return nil, err
+		}
+	}
+	stored := server.identity.Load()
+	status.NodeId, status.ClusterId, status.BootId = uint32(stored.NodeID), uint64(stored.ClusterID), uint64(server.bootID)
+	status.Address, status.Zone, status.Version = server.config.AdvertiseAddress, server.config.Zone, version.GetVersion()
+	status.ProcessId, status.UptimeNanoseconds = uint32(os.Getpid()), uint64(server.getUptime())
+	// A figure that cannot be read stays zero: the rest of the status is still useful.
+	var usage unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &usage) == nil {
+		status.CpuNanoseconds = uint64(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	if process, err := procfs.Self(); err == nil {
+		statistics, _ := process.Stat()
+		status.ResidentBytes = uint64(statistics.ResidentMemory())
+	}
+	disk, _ := osfs.New().GetDiskUsage(server.config.DataDirectory)
+	status.DiskTotalBytes, status.DiskAvailableBytes = disk.TotalBytes, disk.AvailableBytes
+	return status, nil
+}
+
+// describeReplicas returns the fields of the node's status that only the loop can read.
+func (server *Server) describeReplicas() *pb.NodeStatus {
+	status := &pb.NodeStatus{IsReady: !server.isStopping.Load()}
+	status.LeadRestriction = describeRestrictions(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID))
+	for _, info := range server.node.Store.ListReplicas() {
+		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: info.Descriptor, LeaderNodeId: uint32(info.Leader), Term: info.Term},
+			IsLeader: info.IsLeader, IsVerified: info.IsVerified, WaitReason: info.WaitReason, AppliedIndex: info.AppliedIndex,
+			StoredBytes: uint64(info.Bytes), RequestCount: info.RequestCount}
+		status.Replicas = append(status.Replicas, replica)
+		status.StoredBytes += replica.StoredBytes
+		if !replica.IsVerified && replica.Route.Shard.FindReplica(server.identity.Load().NodeID).IsVoter() {
+			status.IsReady = false
+		}
+		if replica.Route.Shard.GetShardID() != identity.DirectoryShardID {
+			status.ReplicaCount++
+			if replica.IsLeader {
+				status.LeaderCount++
+			}
+		}
+	}
+	if len(status.Replicas) == 0 && !server.node.Directory.IsSynced() {
+		// The node would not know where to forward requests.
+		status.IsReady = false
+	}
+	return status
+}
+
+func describeRestrictions(restrictions liveness.Restriction) string {
+	var names []string
+	for restriction, name := range map[liveness.Restriction]string{
+		liveness.RestrictionDiskStalled: "disk stalled", liveness.RestrictionClockOffset: "clock wrong", liveness.RestrictionDraining: "draining",
+	} {
+		if restrictions&restriction != 0 {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return strings.Join(names, ", ")
+}

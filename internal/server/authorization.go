@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// Caller identifies a client. It is zero on a plaintext connection.
+type Caller struct {
+	// Name is the certificate's common name.
+	Name        string
+	Certificate *x509.Certificate
+}
+
+// Authorizer decides what a caller may do. It is called on any goroutine.
+type Authorizer interface {
+	// AuthorizeMethod checks a full gRPC method name, or the path of an HTTP request.
+	AuthorizeMethod(caller Caller, method string) *pb.Error
+	// AuthorizeRequest checks each valid read and write.
+	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
+}
+
+func newCaller(state *tls.ConnectionState) Caller {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Caller{}
+	}
+	certificate := state.PeerCertificates[0]
+	return Caller{Name: certificate.Subject.CommonName, Certificate: certificate}
+}
+
+// getCaller returns the caller of a gRPC method.
+func getCaller(ctx context.Context) Caller {
+	if remote, found := peer.FromContext(ctx); found {
+		if info, isTLS := remote.AuthInfo.(credentials.TLSInfo); isTLS {
+			return newCaller(&info.State)
+		}
+	}
+	return Caller{}
+}
+
+func (server *Server) authorizeMethod(caller Caller, method string) *pb.Error {
+	if server.authorizer == nil {
+		return nil
+	}
+	return server.authorizer.AuthorizeMethod(caller, method)
+}
+
+func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if failure := server.authorizeMethod(getCaller(ctx), info.FullMethod); failure != nil {
+		return nil, failure
+	}
+	return handle(ctx, request)
+}
+
+func (server *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if failure := server.authorizeMethod(getCaller(stream.Context()), info.FullMethod); failure != nil {
+		return failure
+	}
+	return handle(service, stream)
+}

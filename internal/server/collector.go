@@ -1,0 +1,147 @@
+package server
+
+import (
+	"context"
+	"reflect"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
+)
+
+// nodeCollector reads the node's state for each scrape.
+type nodeCollector struct {
+	server *Server
+}
+
+// nodeSample is the state that only the loop can read.
+type nodeSample struct {
+	status                                                 *pb.NodeStatus
+	unverifiedCount, leaderlessCount, underReplicatedCount int
+	erasedThrough, now                                     hlc.Timestamp
+	liveness                                               liveness.Stats
+	corruptionCount                                        uint64
+	// stats holds the GetStats result of each component.
+	stats map[string]any
+}
+
+// Describe sends nothing, because the components' statistics determine the set of metrics.
+func (*nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
+	server := collector.server
+	sample, err := readOnLoop(context.Background(), server, server.sampleNode)
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	emit := func(valueType prometheus.ValueType, name, help string, value float64) {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), valueType, value)
+	}
+	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
+	status := sample.status
+	emitGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
+	emitGauge("can_lead", "0 while the node drains, its disk stalls or its clock is wrong.", convertBool(status.LeadRestriction == ""))
+	emitGauge("disk_stalled", "1 while a log sync has taken longer than 500 ms.",
+		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
+	emit(prometheus.CounterValue, "corrupt_replicas_total", "Replicas found corrupt, which are rebuilt from their peers.", float64(sample.corruptionCount))
+	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
+	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))
+	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
+	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader.", float64(sample.leaderlessCount))
+	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live voter.", float64(sample.underReplicatedCount))
+	emitGauge("stored_bytes", "Size of this node's replicas.", float64(status.StoredBytes))
+	emitGauge("clock_offset_seconds", "This node's clock minus the median of its peers.", sample.liveness.ClockOffset.Seconds())
+	emitGauge("max_clock_offset_seconds", "The value of --max-clock-offset.", server.config.MaxClockOffset.Seconds())
+	emitGauge("erasure_deadline_seconds", "The value of --erasure-deadline.", server.config.ErasureDeadline.Seconds())
+	if sample.erasedThrough != 0 {
+		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster.",
+			time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
+	}
+	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.", float64(server.requestBudget.usedBytes.Load()))
+	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.responseBudget.usedBytes.Load()))
+	if disk, err := osfs.New().GetDiskUsage(server.config.DataDirectory); err == nil {
+		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
+		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
+	}
+	for component, stats := range sample.stats {
+		visitNumbers(component, reflect.ValueOf(stats), func(name string, value float64) {
+			emit(prometheus.UntypedValue, name, "Internal statistic; it may change between releases.", value)
+		})
+	}
+}
+
+func (server *Server) sampleNode() nodeSample {
+	node, ownID := server.node, server.identity.Load().NodeID
+	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Directory.GetErasedThrough(),
+		now: hlc.FromTime(time.Now()), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
+	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))
+	for _, replica := range sample.status.Replicas {
+		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
+		if !replica.IsVerified {
+			sample.unverifiedCount++
+		}
+		if descriptor.FindReplica(ownID).IsVoter() && (leaderID == 0 || !node.Liveness.IsLive(leaderID)) {
+			sample.leaderlessCount++
+		}
+		var liveVoterCount int
+		for _, member := range descriptor.Replicas {
+			if member.IsVoter() && node.Liveness.IsLive(member.GetNode()) {
+				liveVoterCount++
+			}
+		}
+		if replica.IsLeader && liveVoterCount < expectedVoterCount {
+			sample.underReplicatedCount++
+		}
+	}
+	return sample
+}
+
+func (server *Server) listStats() map[string]any {
+	node := server.node
+	return map[string]any{
+		"loop": server.loop.GetStats(), "transport": server.network.GetStats(), "rpc": node.Endpoint.GetStats(),
+		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
+		"directory": node.Directory.GetStats(),
+	}
+}
+
+var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z])`)
+
+// visitNumbers visits the numeric fields of a struct and of the structs in it, under their names in
+// snake case. Durations and timestamps are in seconds.
+func visitNumbers(name string, value reflect.Value, visit func(name string, value float64)) {
+	switch {
+	case value.Type() == reflect.TypeFor[time.Duration]():
+		visit(name+"_seconds", time.Duration(value.Int()).Seconds())
+	case value.Type() == reflect.TypeFor[hlc.Timestamp]():
+		visit(name+"_seconds", float64(value.Uint())/1e9)
+	case value.Kind() == reflect.Bool:
+		visit(name, convertBool(value.Bool()))
+	case value.CanInt(), value.CanUint(), value.CanFloat():
+		visit(name, value.Convert(reflect.TypeFor[float64]()).Float())
+	case value.Kind() == reflect.Struct:
+		for field, fieldValue := range value.Fields() {
+			if field.Anonymous {
+				visitNumbers(name, fieldValue, visit)
+			} else if field.IsExported() {
+				visitNumbers(name+"_"+strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}${3}_${2}${4}")), fieldValue, visit)
+			}
+		}
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

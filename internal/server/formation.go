@@ -1,0 +1,227 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+)
+
+const (
+	maxFounderCount = 5
+	probeTimeout    = 3 * time.Second
+	joinTimeout     = 15 * time.Second
+)
+
+// formationService answers the nodes that look for a cluster.
+type formationService struct {
+	pb.UnimplementedFormationServer
+	server *Server
+	// hasNode is false for the service that runs before the node has started.
+	hasNode bool
+}
+
+func (service *formationService) Probe(context.Context, *pb.ProbeRequest) (*pb.ProbeResponse, error) {
+	config, stored := &service.server.config, service.server.identity.Load()
+	return &pb.ProbeResponse{Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone,
+		JoinAddresses: config.JoinAddresses, ClusterId: uint64(stored.ClusterID), Founding: stored.Founding}, nil
+}
+
+func (service *formationService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
+	if !service.hasNode {
+		return nil, status.Error(codes.Unavailable, "the node is starting")
+	}
+	registration, err := callOnLoop(ctx, service.server, func(done func(*directory.Registration, *pb.Error)) {
+		service.server.node.Directory.Register(request.Token, request.Address, request.Zone, request.MaxVersion, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := registration.MarshalVT()
+	return &pb.JoinResponse{Registration: encoded}, err
+}
+
+// probeResult is the answer of one --join address.
+type probeResult struct {
+	address  string
+	response *pb.ProbeResponse
+	err      error
+}
+
+// callFormation runs call on a connection of its own, so that no reconnection backoff delays it.
+func callFormation[T any](ctx context.Context, config *Config, address string, timeout time.Duration,
+	call func(context.Context, pb.FormationClient) (*T, error)) (*T, error) {
+	transportCredentials := insecure.NewCredentials()
+	if config.PeerTLS != nil {
+		transportCredentials = credentials.NewTLS(config.PeerTLS)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)))
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx, pb.NewFormationClient(connection))
+}
+
+func (server *Server) probeJoinAddresses(ctx context.Context) []probeResult {
+	results := make([]probeResult, len(server.config.JoinAddresses))
+	var group sync.WaitGroup
+	for index, address := range server.config.JoinAddresses {
+		group.Go(func() {
+			response, err := callFormation(ctx, &server.config, address, probeTimeout,
+				func(ctx context.Context, client pb.FormationClient) (*pb.ProbeResponse, error) {
+					return client.Probe(ctx, &pb.ProbeRequest{})
+				})
+			results[index] = probeResult{address, response, err}
+		})
+	}
+	group.Wait()
+	return results
+}
+
+// errNotYet marks a reason why the node cannot found or join a cluster at the moment.
+var errNotYet = errors.New("waiting")
+
+// findCluster polls the --join addresses until the node is a founder or has registered, and
+// stores its identity.
+func (server *Server) findCluster(ctx context.Context) error {
+	if len(server.config.JoinAddresses) == 0 {
+		return fmt.Errorf("a new node needs --join: the addresses of a cluster's first five nodes, or %s alone for a cluster of one",
+			server.config.AdvertiseAddress)
+	}
+	const maxDelay, logInterval = time.Second, 10 * time.Second
+	nextLogTime := time.Second
+	for delay := 10 * time.Millisecond; ; delay = min(delay*5/4, maxDelay) {
+		stored := *server.identity.Load()
+		err := server.tryFindCluster(ctx, &stored)
+		if err == nil {
+			return server.storeIdentity(stored)
+		} else if !errors.Is(err, errNotYet) {
+			return err
+		}
+		reason := err.Error()
+		server.setStartupReason(reason)
+		if server.getUptime() >= nextLogTime {
+			server.logger.Info("the node has no cluster yet", "reason", reason)
+			nextLogTime = server.getUptime() + logInterval
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) error {
+	results := server.probeJoinAddresses(ctx)
+	members := slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.response.GetClusterId() == 0 })
+	if len(members) == 0 {
+		founding, err := planFounding(stored.Token, server.config.JoinAddresses, results)
+		if err != nil {
+			return err
+		}
+		founding.ClusterId, founding.SplitKeys = rand.Uint64()|1, server.config.SplitKeys
+		encoded, err := founding.MarshalVT()
+		if err == nil {
+			_, err = stored.adoptFounding(encoded)
+		}
+		return err
+	}
+	for _, member := range members {
+		if member.response.ClusterId != members[0].response.ClusterId {
+			return fmt.Errorf("--join names two clusters: %s belongs to %d, and %s to %d",
+				members[0].address, members[0].response.ClusterId, member.address, member.response.ClusterId)
+		}
+	}
+	for _, member := range members {
+		if isFounder, err := stored.adoptFounding(member.response.Founding); isFounder || err != nil {
+			return err
+		}
+	}
+	// A stored token keeps the registration idempotent across a crash.
+	if err := server.storeIdentity(*stored); err != nil {
+		return err
+	}
+	address := members[rand.IntN(len(members))].address
+	response, err := callFormation(ctx, &server.config, address, joinTimeout,
+		func(ctx context.Context, client pb.FormationClient) (*pb.JoinResponse, error) {
+			return client.Join(ctx, &pb.JoinRequest{Token: stored.Token, Address: server.config.AdvertiseAddress,
+				Zone: server.config.Zone, MaxVersion: server.config.getMaxVersion()})
+		})
+	if code := status.Code(err); code == codes.InvalidArgument || code == codes.PermissionDenied {
+		return fmt.Errorf("%s refuses this node: %s", address, status.Convert(err).Message())
+	} else if err != nil {
+		return fmt.Errorf("%w to register through %s: %s", errNotYet, address, status.Convert(err).Message())
+	}
+	return stored.adoptRegistration(response.Registration)
+}
+
+// planFounding names the founders if it falls to the node with token to create the cluster: it is
+// the first of the first five addresses, which all answer and have the same joinAddresses.
+// No result may belong to a cluster.
+func planFounding(token string, joinAddresses []string, results []probeResult) (*directory.Founding, error) {
+	founding := &directory.Founding{}
+	for index, result := range results[:min(len(results), maxFounderCount)] {
+		response := result.response
+		if result.err != nil {
+			return nil, fmt.Errorf("%w for %s: %s", errNotYet, result.address, status.Convert(result.err).Message())
+		}
+		if !slices.Equal(response.JoinAddresses, joinAddresses) {
+			return nil, fmt.Errorf("%w for %s, whose --join is %v instead of %v", errNotYet, result.address, response.JoinAddresses, joinAddresses)
+		}
+		for earlierIndex, founder := range founding.Founders {
+			if founder.Token == response.Token || founder.Address == response.Address {
+				return nil, fmt.Errorf("the --join addresses %s and %s are the same node, advertise the same address or have copies of one data directory",
+					results[earlierIndex].address, result.address)
+			}
+		}
+		founding.Founders = append(founding.Founders,
+			&directory.Founder{NodeId: uint32(index + 1), Token: response.Token, Address: response.Address, Zone: response.Zone})
+	}
+	if founding.Founders[0].Token != token {
+		return nil, fmt.Errorf("%w for %s to create the cluster", errNotYet, results[0].address)
+	}
+	return founding, nil
+}
+
+// checkJoinAddresses returns an error if other nodes answer at the --join addresses, and all of
+// them belong to another cluster.
+func (server *Server) checkJoinAddresses(ctx context.Context) error {
+	stored := server.identity.Load()
+	var mismatch error
+	for _, result := range server.probeJoinAddresses(ctx) {
+		switch clusterID := result.response.GetClusterId(); {
+		case clusterID == 0 || result.response.Token == stored.Token:
+		case clusterID == uint64(stored.ClusterID):
+			return nil
+		default:
+			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
+				server.config.DataDirectory, stored.ClusterID, result.address, clusterID)
+		}
+	}
+	return mismatch
+}
+
+func (server *Server) storeIdentity(stored nodeIdentity) error {
+	if err := stored.write(server.config.DataDirectory); err != nil {
+		return err
+	}
+	server.identity.Store(&stored)
+	return nil
+}

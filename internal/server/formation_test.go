@@ -1,0 +1,81 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+func newProbeResults(count int) (addresses []string, results []probeResult) {
+	for index := range count {
+		addresses = append(addresses, fmt.Sprintf("host-%d:1", index))
+	}
+	for index, address := range addresses {
+		results = append(results, probeResult{address: address,
+			response: &pb.ProbeResponse{Token: fmt.Sprint("token-", index), Address: address, JoinAddresses: addresses}})
+	}
+	return addresses, results
+}
+
+func TestOnlyTheFirstAddressFoundsACluster(t *testing.T) {
+	addresses, results := newProbeResults(7)
+	results[6] = probeResult{address: addresses[6], err: errors.New("down")}
+	founding, err := planFounding("token-0", addresses, results)
+	require.NoError(t, err)
+	require.Len(t, founding.Founders, 5)
+	require.EqualValues(t, 5, founding.FindFounder("token-4").NodeId)
+	for _, token := range []string{"token-1", "token-5", "unlisted"} {
+		_, err := planFounding(token, addresses, results)
+		require.ErrorIs(t, err, errNotYet)
+	}
+}
+
+func TestFoundingNeedsFiveDistinctNodesThatAgree(t *testing.T) {
+	for expectedMessage, change := range map[string]func(*probeResult){
+		"waiting for host-4:1: down": func(result *probeResult) { result.response, result.err = nil, errors.New("down") },
+		"whose --join is":            func(result *probeResult) { result.response.JoinAddresses = []string{"host-4:1"} },
+		"are the same node":          func(result *probeResult) { result.response.Token = "token-1" },
+		"advertise the same address": func(result *probeResult) { result.response.Address = "host-0:1" },
+	} {
+		addresses, results := newProbeResults(5)
+		change(&results[4])
+		_, err := planFounding("token-0", addresses, results)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestIdentityFile(t *testing.T) {
+	directory := t.TempDir()
+	created, err := openIdentity(directory)
+	require.NoError(t, err)
+	created.ClusterID, created.NodeID = 1<<63+1, 7
+	require.NoError(t, created.write(directory))
+	actual, err := openIdentity(directory)
+	require.NoError(t, err)
+	created.Checksum = actual.Checksum
+	require.Equal(t, created, actual)
+
+	path := filepath.Join(directory, identityFileName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for expectedMessage, changed := range map[string][]byte{
+		"checksum mismatch": bytes.Replace(content, []byte(`"node_id": 7`), []byte(`"node_id": 3`), 1),
+		"format version 2":  bytes.Replace(content, []byte(`"format_version": 1`), []byte(`"format_version": 2`), 1),
+		"unexpected end":    nil,
+	} {
+		require.NoError(t, os.WriteFile(path, changed, 0o600))
+		_, err := openIdentity(directory)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+
+	require.NoError(t, os.Rename(path, filepath.Join(directory, "other")))
+	_, err = openIdentity(directory)
+	require.ErrorContains(t, err, "needs an empty directory")
+}

@@ -1,0 +1,126 @@
+package server
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/dirlock"
+	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const (
+	identityFileName      = "IDENTITY"
+	identityFormatVersion = 1
+)
+
+// nodeIdentity is the JSON content of the identity file.
+type nodeIdentity struct {
+	FormatVersion int `json:"format_version"`
+	// Token is chosen at random for each data directory.
+	Token string `json:"token"`
+	// ClusterID and NodeID are zero until the node belongs to a cluster.
+	ClusterID identity.ClusterID `json:"cluster_id,string"`
+	NodeID    identity.NodeID    `json:"node_id"`
+	// Founding is a serialized directory.Founding if the node is a founder. Seed is a serialized
+	// directory.Seed if it is not.
+	Founding []byte `json:"founding"`
+	Seed     []byte `json:"seed"`
+	// IsInitialized is set once the node has created its first files, before it sends any message.
+	IsInitialized bool `json:"is_initialized"`
+	// Checksum is the CRC-32C of the compact encoding in which this field is zero.
+	Checksum uint32 `json:"checksum"`
+}
+
+func (stored nodeIdentity) computeChecksum() uint32 {
+	stored.Checksum = 0
+	encoded, _ := json.Marshal(stored)
+	return crc32.Checksum(encoded, crc32.MakeTable(crc32.Castagnoli))
+}
+
+// openIdentity reads the identity file, or returns a new token if the data directory is empty.
+// That token is not stored yet: a copy of the directory that is taken while the node waits for its
+// cluster must not be able to claim a founder's identity later, with none of its data.
+func openIdentity(dataDirectory string) (nodeIdentity, error) {
+	path := filepath.Join(dataDirectory, identityFileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return createIdentity(dataDirectory)
+	}
+	var stored nodeIdentity
+	if err == nil {
+		err = json.Unmarshal(content, &stored)
+	}
+	switch {
+	case err != nil:
+		return stored, fmt.Errorf("read %s: %w", path, err)
+	case stored.FormatVersion != identityFormatVersion:
+		return stored, fmt.Errorf("%s has format version %d, and this release reads version %d", path, stored.FormatVersion, identityFormatVersion)
+	case stored.Checksum != stored.computeChecksum():
+		return stored, fmt.Errorf("%s is corrupt: checksum mismatch: expected %d, actual %d", path, stored.Checksum, stored.computeChecksum())
+	}
+	return stored, nil
+}
+
+func createIdentity(dataDirectory string) (nodeIdentity, error) {
+	created := nodeIdentity{FormatVersion: identityFormatVersion, Token: rand.Text()}
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil {
+		return created, err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); name != dirlock.FileName && name != "lost+found" && name[0] != '.' {
+			return created, fmt.Errorf("data directory %s holds %s but no %s file; a new node needs an empty directory",
+				dataDirectory, name, identityFileName)
+		}
+	}
+	return created, nil
+}
+
+// write replaces the identity file atomically and durably.
+func (stored nodeIdentity) write(dataDirectory string) error {
+	stored.Checksum = stored.computeChecksum()
+	encoded, err := json.MarshalIndent(stored, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dataDirectory, identityFileName)
+	if err := renameio.WriteFile(path, append(encoded, '\n'), 0o600, renameio.WithTempDir(dataDirectory)); err != nil {
+		return err
+	}
+	return osfs.New().SyncDirectory(dataDirectory)
+}
+
+// adoptFounding makes the node a founder, and reports false if founding does not name it.
+func (stored *nodeIdentity) adoptFounding(encodedFounding []byte) (bool, error) {
+	var founding directory.Founding
+	if err := founding.UnmarshalVT(encodedFounding); err != nil {
+		return false, fmt.Errorf("decode the founding record: %w", err)
+	}
+	founder := founding.FindFounder(stored.Token)
+	if founder != nil {
+		stored.ClusterID, stored.NodeID = identity.ClusterID(founding.ClusterId), identity.NodeID(founder.NodeId)
+		stored.Founding = encodedFounding
+	}
+	return founder != nil, nil
+}
+
+// adoptRegistration gives the node the identity that the directory assigned.
+func (stored *nodeIdentity) adoptRegistration(encodedRegistration []byte) (err error) {
+	var registration directory.Registration
+	if err := registration.UnmarshalVT(encodedRegistration); err != nil {
+		return fmt.Errorf("decode the registration: %w", err)
+	}
+	stored.ClusterID, stored.NodeID = identity.ClusterID(registration.ClusterId), identity.NodeID(registration.NodeId)
+	stored.Seed, err = registration.Seed.MarshalVT()
+	return err
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+func init() {
+	registerService(func(server *Server) { pb.RegisterKeyValueServer(server.grpcServer, &keyValueService{server: server}) })
+}
+
+// keyValueService implements the data API. Its unary methods and its stream share one path.
+type keyValueService struct {
+	pb.UnimplementedKeyValueServer
+	server *Server
+}
+
+func (service *keyValueService) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	response, err := service.server.serveUnary(ctx, &pb.Request{Write: request})
+	return response.GetWrite(), err
+}
+
+func (service *keyValueService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	response, err := service.server.serveUnary(ctx, &pb.Request{Get: request})
+	return response.GetGet(), err
+}
+
+func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	response, err := service.server.serveUnary(ctx, &pb.Request{Scan: request})
+	if err != nil {
+		return nil, err
+	}
+	page := response.Scan
+	result := &pb.ScanResponse{Rows: make([]*pb.Row, 0, page.RowCount), ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan}
+	return result, result.UnmarshalVTUnsafe(page.EncodedRows)
+}
+
+func (service *keyValueService) GetTimestamp(ctx context.Context, request *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {
+	response, err := service.server.serveUnary(ctx, &pb.Request{GetTimestamp: request})
+	return response.GetGetTimestamp(), err
+}
+
+func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
+	if request.Span != nil {
+		if failure := request.Span.Validate("span"); failure != nil {
+			return nil, failure
+		}
+	}
+	server := service.server
+	return callOnLoop(ctx, server, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
+		stored := server.identity.Load()
+		response := &pb.GetRoutesResponse{NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
+			Routes: server.node.Routes.List(request.Span.GetKeySpan())}
+		isListed := map[uint32]bool{response.NodeId: true}
+		response.Nodes = []*pb.NodeAddress{{NodeId: response.NodeId, Address: server.config.AdvertiseAddress}}
+		for _, route := range response.Routes {
+			for _, replica := range route.Shard.Replicas {
+				if nodeID := uint32(replica.GetNode()); !isListed[nodeID] {
+					isListed[nodeID] = true
+					if address := server.node.Directory.GetAddress(replica.GetNode()); address != "" {
+						response.Nodes = append(response.Nodes, &pb.NodeAddress{NodeId: nodeID, Address: address})
+					}
+				}
+			}
+		}
+		done(response, nil)
+	})
+}
+
+// serveUnary runs one request of a gRPC caller. A failed request returns its *pb.Error.
+func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	operation, startTime := getOperation(request), server.getUptime()
+	chargedBytes, failure := server.admitRequest(getCaller(ctx), request)
+	if failure != nil {
+		server.metrics.recordRequest(operation, failure, 0)
+		return nil, failure
+	}
+	return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+		server.serve(request, func(response *pb.Response) {
+			server.requestBudget.release(chargedBytes)
+			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
+			done(response, response.Error)
+		})
+	})
+}
+
+// callOnLoop runs start on the node's loop, and waits until it calls done, once, on any goroutine.
+// If ctx ends first, the operation continues and its result is discarded.
+func callOnLoop[T any](ctx context.Context, server *Server, start func(done func(T, *pb.Error))) (T, error) {
+	type outcome struct {
+		value   T
+		failure *pb.Error
+	}
+	outcomes := make(chan outcome, 1)
+	server.loop.Post(func() {
+		start(func(value T, failure *pb.Error) { outcomes <- outcome{value, failure} })
+	})
+	var zero T
+	select {
+	case result := <-outcomes:
+		if result.failure != nil {
+			return zero, result.failure
+		}
+		return result.value, nil
+	case <-ctx.Done():
+		return zero, status.FromContextError(ctx.Err()).Err()
+	}
+}

@@ -1,0 +1,295 @@
+// Package server runs a node as a process: it finds the node's cluster, and serves peers, gRPC and
+// HTTP on one port.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/dirlock"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/osenv"
+	"github.com/wilvane/tidemark/internal/env/osfs"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/transport"
+	"github.com/wilvane/tidemark/internal/version"
+)
+
+const (
+	// budgetShare is the fraction of --memory for requests in flight, and again for unsent responses.
+	budgetShare = 16
+	// drainTimeout bounds the transfer of leaderships at shutdown.
+	drainTimeout = 10 * time.Second
+	// stopGracePeriod lets the requests in flight finish, and their clients learn the new leaders.
+	stopGracePeriod = 250 * time.Millisecond
+)
+
+// Server is one node's process.
+type Server struct {
+	config    Config
+	logger    *slog.Logger
+	startTime time.Time
+	bootID    identity.BootID
+	identity  atomic.Pointer[nodeIdentity]
+	// startupReason says what the node waits for. It is nil once the node runs, and the fields
+	// below do not change from then on.
+	startupReason atomic.Pointer[string]
+	isStopping    atomic.Bool
+	// fail ends Run with an error.
+	fail context.CancelCauseFunc
+
+	loop     *osenv.Loop
+	executor *osenv.Executor
+	network  *transport.TCP
+	// node belongs to the loop.
+	node *node.Node
+	// serve runs an admitted request, on the loop. A service may wrap it.
+	serve func(*pb.Request, func(*pb.Response))
+	// authorizer is nil if every caller may do everything. A service may set it.
+	authorizer Authorizer
+	grpcServer *grpc.Server
+
+	requestBudget, responseBudget byteBudget
+	metrics                       *metrics
+}
+
+var services []func(*Server)
+
+// registerService adds a function that runs after the node has recovered, and before its loop and
+// gRPC server start. Call it from the init function of the service's file.
+func registerService(register func(*Server)) { services = append(services, register) }
+
+// Run serves until ctx ends, and then drains the node. It returns early if the node fails.
+// config is valid.
+func Run(ctx context.Context, config Config) error {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(config.MemoryBytes)
+	}
+	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
+	server.requestBudget.limitBytes = config.MemoryBytes / budgetShare
+	server.responseBudget.limitBytes = config.MemoryBytes / budgetShare
+	server.metrics = newMetrics(server)
+	server.setStartupReason("it is looking for its cluster")
+	ctx, server.fail = context.WithCancelCause(ctx)
+	defer server.fail(nil)
+
+	if err := osfs.New().MakeDirectory(config.DataDirectory); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	lock, err := dirlock.Acquire(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	stored, err := openIdentity(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	server.identity.Store(&stored)
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer listener.Close()
+	if err := server.serveListener(ctx, listener); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
+	peerListener, clientListener := transport.SplitListener(listener)
+	router := newClientRouter(clientListener, server.config.ClientTLS)
+	go router.run(ctx)
+	httpServer := server.newHTTPServer()
+	go func() { _ = httpServer.Serve(router.newListener(router.httpConnections)) }()
+	defer httpServer.Close()
+
+	// Until the node runs, a second gRPC server answers probes and refuses everything else.
+	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials()), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+		return status.Error(codes.Unavailable, server.describeStartup())
+	}))
+	pb.RegisterFormationServer(startupServer, &formationService{server: server})
+	go func() { _ = startupServer.Serve(router.newListener(router.grpcConnections)) }()
+	defer startupServer.Stop()
+
+	if server.identity.Load().ClusterID == 0 {
+		if err := server.findCluster(ctx); err != nil {
+			return err
+		}
+	} else {
+		go func() {
+			if err := server.checkJoinAddresses(ctx); err != nil {
+				server.fail(err)
+			}
+		}()
+	}
+	server.setStartupReason("it is reading its files")
+	if err := server.startNode(peerListener); err != nil {
+		return err
+	}
+	server.grpcServer = server.newGRPCServer()
+	for _, register := range services {
+		register(server)
+	}
+	go server.loop.Run()
+	server.startupReason.Store(nil)
+	go startupServer.GracefulStop()
+	go func() { _ = server.grpcServer.Serve(router.newListener(router.grpcConnections)) }()
+	server.logger.Info("node started", "cluster_id", server.identity.Load().ClusterID, "address", server.config.AdvertiseAddress,
+		"version", version.GetVersion(), "memory_bytes", server.config.MemoryBytes, "startup_time", server.getUptime())
+
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		// The state of a failed node is unknown, so it neither drains nor writes.
+		return err
+	}
+	return server.stop()
+}
+
+// startNode recovers the node from its files. The loop does not run yet.
+func (server *Server) startNode(peerListener net.Listener) (err error) {
+	config, stored := &server.config, *server.identity.Load()
+	if server.loop, err = osenv.NewLoop(); err != nil {
+		return err
+	}
+	server.executor = osenv.NewExecutor()
+	fileSystem, timeSource := env.FS(osfs.New()), env.Clock(server.loop)
+	if config.Hooks.WrapFS != nil {
+		fileSystem = config.Hooks.WrapFS(fileSystem)
+	}
+	if config.Hooks.WrapClock != nil {
+		timeSource = config.Hooks.WrapClock(timeSource)
+	}
+	clock := hlc.NewClock(timeSource, config.MaxClockOffset)
+	server.logger = server.logger.With("node_id", stored.NodeID)
+	server.network = transport.NewTCP(transport.TCPOptions{
+		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.bootID, Address: config.AdvertiseAddress,
+		Listener: peerListener, Loop: server.loop, Clock: clock, TLS: config.PeerTLS, IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
+	})
+	nodeConfig := node.Config{
+		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
+		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory, MemoryBytes: config.MemoryBytes,
+		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
+		Tuning: config.Tuning, Loop: server.loop, Executor: server.executor, FS: fileSystem, Clock: clock, Transport: server.network,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
+		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
+	}
+	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
+	if nodeConfig.Witness, err = server.openWitness(stored); err != nil {
+		return err
+	}
+	if len(stored.Founding) == 0 {
+		nodeConfig.Seed = &directory.Seed{}
+		err = nodeConfig.Seed.UnmarshalVT(stored.Seed)
+	} else if !stored.IsInitialized {
+		nodeConfig.Founding = &directory.Founding{}
+		err = nodeConfig.Founding.UnmarshalVT(stored.Founding)
+	}
+	if err != nil {
+		return fmt.Errorf("decode %s: %w", identityFileName, err)
+	}
+	if server.node, err = node.Start(nodeConfig); err != nil {
+		return err
+	}
+	server.serve = server.node.Serve
+	if stored.IsInitialized {
+		return nil
+	}
+	stored.IsInitialized = true
+	return server.storeIdentity(stored)
+}
+
+// openWitness returns nil if the machine cannot hold a witness. A witness that exists but cannot
+// be updated is an error: it would later vouch for an old copy of the disk.
+func (server *Server) openWitness(stored nodeIdentity) (raftlog.Witness, error) {
+	path := raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID)
+	witness, err := raftlog.OpenFileWitness(path)
+	if err == nil {
+		return witness, nil
+	}
+	if info, statError := os.Lstat(path); statError == nil && info.Size() > 0 {
+		return nil, fmt.Errorf("%w; removing that file is safe", err)
+	}
+	server.logger.Warn("a restart of this process counts as a reboot, which can delay recovery", "error", err)
+	return nil, nil
+}
+
+func (server *Server) newGRPCServer() *grpc.Server {
+	// Static windows avoid gRPC's bandwidth probes, which cost a round trip for each burst.
+	const windowBytes, maxStreamCount = 4 << 20, 4096
+	grpcServer := grpc.NewServer(
+		grpc.Creds(newRoutedCredentials()),
+		grpc.ForceServerCodecV2(codec{}),
+		experimental.BufferPool(bufferPool),
+		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamCount),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(4*windowBytes),
+		grpc.WriteBufferSize(256<<10),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.UnaryInterceptor(server.interceptUnary),
+		grpc.StreamInterceptor(server.interceptStream),
+	)
+	pb.RegisterFormationServer(grpcServer, &formationService{server: server, hasNode: true})
+	reflection.Register(grpcServer)
+	return grpcServer
+}
+
+// stop moves the node's leaderships to its peers, and ends its goroutines. Whatever was
+// acknowledged is already durable.
+func (server *Server) stop() error {
+	server.isStopping.Store(true)
+	server.logger.Info("draining")
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	_, err := callOnLoop(ctx, server, func(done func(struct{}, *pb.Error)) {
+		server.node.Directory.Drain(true, func(failure *pb.Error) { done(struct{}{}, failure) })
+	})
+	if err != nil {
+		server.logger.Warn("the drain is incomplete", "error", err)
+	}
+	forcedStop := time.AfterFunc(stopGracePeriod, server.grpcServer.Stop)
+	defer forcedStop.Stop()
+	server.grpcServer.GracefulStop()
+	server.loop.Stop()
+	server.network.Close()
+	server.executor.Close()
+	server.logger.Info("node stopped")
+	return server.node.Close()
+}
+
+func (server *Server) getUptime() time.Duration { return time.Since(server.startTime) }
+
+func (server *Server) setStartupReason(reason string) { server.startupReason.Store(&reason) }
+
+// isStarted reports whether the node's loop runs.
+func (server *Server) isStarted() bool { return server.startupReason.Load() == nil }
+
+func (server *Server) describeStartup() string {
+	if reason := server.startupReason.Load(); reason != nil {
+		return "the node is starting: " + *reason
+	}
+	return "the node has just started"
+}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// newDescriptor gives node i+1 the role roles[i]: Voter, Learner, Incoming or Outgoing.
+func newDescriptor(id uint64, start, end, roles string) *pb.ShardDescriptor {
+	descriptor := &pb.ShardDescriptor{Id: id, Start: []byte(start), End: []byte(end), Generation: 1}
+	for index, role := range roles {
+		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{
+			Id:   uint64(identity.MakeReplicaID(1, identity.NodeID(index+1))),
+			Role: map[rune]pb.ReplicaRole{'V': 0, 'L': 1, 'I': 2, 'O': 3}[role],
+		})
+	}
+	return descriptor
+}
+
+// newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, a Stale leader, or - for no answer.
+func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeStatus) {
+	for index, state := range states {
+		node := &pb.NodeStatus{NodeId: uint32(index + 1)}
+		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: descriptor, Term: 7}, IsLeader: state == 'L' || state == 'S', IsVerified: state != 'U'}
+		if state == 'S' {
+			replica.Route.Term = 6
+		}
+		if state != '-' {
+			node.Replicas = []*pb.ReplicaStatus{replica}
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func TestShardAvailability(t *testing.T) {
+	for _, test := range []struct {
+		roles, states              string
+		isAvailable, needsRecovery bool
+		toleratedCount             uint32
+		explanation                string
+	}{
+		{"VVVVV", "LFFFF", true, false, 2, ""},
+		{"VVVVV", "LFF-F", true, false, 1, "missing on node 4"},
+		{"VVVVV", "LFU-F", true, false, 0, "missing on node 4; not yet verified on node 3"},
+		{"VVVVV", "LF---", false, false, 0, "no quorum: 2 of 5 voters answer; missing on nodes 3, 4, 5"},
+		{"VVVVV", "SFFFF", false, false, 0, "no leader yet"},
+		{"VVVVV", "UUUUU", false, false, 0, "no leader yet"},
+		{"VVVVV", "UUFF-", false, true, 0, "tidemark recover"},
+		{"VVVVV", "UU---", false, false, 0, "no quorum"},
+		{"VVVVVL", "LFFFF-", true, false, 2, ""},
+		{"VVVVOI", "LFFF-F", true, false, 1, "missing on node 5"},
+		{"VVVVOI", "LF--F-", false, false, 0, "no quorum"},
+		{"VVV", "LFF--", true, false, 1, "has 3 of 5 voters"},
+		{"V", "L", true, false, 0, ""},
+	} {
+		cluster := summarizeCluster(newNodes(newDescriptor(2, "", "", test.roles), test.states), nil, true)
+		require.Len(t, cluster.Shards, 1)
+		shard := cluster.Shards[0]
+		require.Equal(t, []any{test.isAvailable, test.needsRecovery, test.toleratedCount, test.explanation == ""},
+			[]any{cluster.IsAvailable, shard.NeedsRecovery, cluster.ToleratedFailureCount, shard.Explanation == ""}, "%+v", test)
+		require.Contains(t, shard.Explanation, test.explanation)
+	}
+}
+
+func TestKeysWithoutAnsweringReplicasAreUnavailable(t *testing.T) {
+	knownRoutes := []*pb.Route{{Shard: newDescriptor(3, "g", "p", "VVVVV")}}
+	cluster := summarizeCluster(newNodes(newDescriptor(2, "", "g", "VVVVV"), "LFFFF"), knownRoutes, false)
+	require.False(t, cluster.IsAvailable)
+	require.False(t, cluster.Directory.IsAvailable)
+	require.Equal(t, []uint32{3, 2}, []uint32{cluster.ShardCount, cluster.UnavailableShardCount})
+	require.Contains(t, cluster.Shards[0].Explanation, "0 of 5 voters answer")
+	require.Equal(t, `["p", unbounded)`, cluster.Shards[1].Route.Shard.GetKeySpan().String())
+}

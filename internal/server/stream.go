@@ -1,0 +1,200 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+const (
+	// maxUnsentResponseCount stops a stream from receiving while its client does not read.
+	maxUnsentResponseCount = 1 << 16
+	// responseBatchBytes bounds a batch of more than one response, well below the 4 MiB that
+	// gRPC clients accept by default.
+	responseBatchBytes = 256 << 10
+)
+
+// completion is a response that waits to be sent.
+type completion struct {
+	response  *pb.Response
+	tag       uint64
+	startTime time.Duration
+	// rowBytes is the size of a read's result, which is charged to the response budget.
+	rowBytes  int64
+	operation operation
+}
+
+// clientStream serves one Stream call. One goroutine receives, and posts each batch to the loop
+// as one callback. Another sends all the responses that have accumulated as one batch.
+type clientStream struct {
+	server     *Server
+	grpcStream grpc.ServerStream
+	caller     Caller
+
+	mutex sync.Mutex
+	// canSend wakes the sender, and canReceive the receiver.
+	canSend, canReceive sync.Cond
+	completions         []completion
+	// unansweredCount is the number of received requests that have no completion yet.
+	unansweredCount int
+	// receiveError is io.EOF once the client has sent its last request.
+	receiveError error
+	isClosed     bool
+
+	// batch and responses are reused by the sender.
+	batch     pb.ResponseBatch
+	responses []pb.Response
+}
+
+// Stream implements pb.KeyValueServer.
+func (service *keyValueService) Stream(grpcStream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
+	stream := &clientStream{server: service.server, grpcStream: grpcStream, caller: getCaller(grpcStream.Context())}
+	stream.canSend.L, stream.canReceive.L = &stream.mutex, &stream.mutex
+	go func() {
+		// The receiver ends with the stream, which returning from this method cancels.
+		err := stream.receiveRequests()
+		stream.mutex.Lock()
+		stream.receiveError = err
+		stream.mutex.Unlock()
+		stream.canSend.Signal()
+	}()
+	defer stream.close()
+	return stream.sendResponses()
+}
+
+func (stream *clientStream) receiveRequests() error {
+	type admittedRequest struct {
+		request *pb.Request
+		respond func(*pb.Response)
+	}
+	server := stream.server
+	for {
+		var batch pb.RequestBatch
+		if err := stream.grpcStream.RecvMsg(&batch); err != nil {
+			return err
+		}
+		stream.mutex.Lock()
+		for len(stream.completions) >= maxUnsentResponseCount && !stream.isClosed {
+			stream.canReceive.Wait()
+		}
+		stream.unansweredCount += len(batch.Requests)
+		stream.mutex.Unlock()
+
+		startTime := server.getUptime()
+		admitted := make([]admittedRequest, 0, len(batch.Requests))
+		for _, request := range batch.Requests {
+			tag, operation := request.Tag, getOperation(request)
+			chargedBytes, failure := server.admitRequest(stream.caller, request)
+			if failure != nil {
+				stream.complete(completion{response: &pb.Response{Error: failure}, tag: tag, startTime: startTime, operation: operation})
+				continue
+			}
+			admitted = append(admitted, admittedRequest{request, func(response *pb.Response) {
+				server.requestBudget.release(chargedBytes)
+				stream.complete(completion{response: response, tag: tag, startTime: startTime, operation: operation})
+			}})
+		}
+		server.loop.Post(func() {
+			for _, entry := range admitted {
+				server.serve(entry.request, entry.respond)
+			}
+		})
+	}
+}
+
+// complete queues a response. It may run on any goroutine, and never blocks.
+func (stream *clientStream) complete(result completion) {
+	result.rowBytes = int64(len(result.response.GetScan().GetEncodedRows()) + len(result.response.GetGet().GetRow().GetValue()))
+	budget := &stream.server.responseBudget
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.unansweredCount--
+	if stream.isClosed {
+		return
+	}
+	// Clients that do not read can exhaust the budget, so any stream may queue one response beyond it.
+	if len(stream.completions) == 0 {
+		budget.usedBytes.Add(result.rowBytes)
+		stream.canSend.Signal()
+	} else if result.rowBytes > 0 && !budget.tryAcquire(result.rowBytes) {
+		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the unsent responses of this node reach its limit of %d bytes", budget.limitBytes)}
+	}
+	stream.completions = append(stream.completions, result)
+}
+
+func (stream *clientStream) sendResponses() error {
+	var completions []completion
+	for {
+		stream.mutex.Lock()
+		for len(stream.completions) == 0 {
+			if err := stream.receiveError; err != nil && !errors.Is(err, io.EOF) {
+				stream.mutex.Unlock()
+				return err
+			} else if err != nil && stream.unansweredCount == 0 {
+				stream.mutex.Unlock()
+				return nil
+			}
+			stream.canSend.Wait()
+		}
+		completions, stream.completions = stream.completions, completions[:0]
+		stream.canReceive.Signal()
+		stream.mutex.Unlock()
+
+		err := stream.sendCompletions(completions)
+		stream.releaseCompletions(completions)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (stream *clientStream) sendCompletions(completions []completion) error {
+	if len(stream.responses) < len(completions) {
+		stream.responses = make([]pb.Response, 2*len(completions))
+	}
+	defer clear(stream.responses[:len(completions)])
+	now := stream.server.getUptime()
+	batch, batchBytes := &stream.batch, int64(0)
+	batch.Responses = batch.Responses[:0]
+	for index := range completions {
+		result := &completions[index]
+		stream.server.metrics.recordRequest(result.operation, result.response.Error, now-result.startTime)
+		responseBytes := result.rowBytes + 64 + int64(result.response.Error.SizeVT())
+		if batchBytes > 0 && batchBytes+responseBytes > responseBatchBytes {
+			if err := stream.grpcStream.SendMsg(batch); err != nil {
+				return err
+			}
+			batch.Responses, batchBytes = batch.Responses[:0], 0
+		}
+		// The response is copied, because the node may pass the same one to several requests.
+		source, tagged := result.response, &stream.responses[index]
+		tagged.Tag, tagged.Error, tagged.Write = result.tag, source.Error, source.Write
+		tagged.Get, tagged.Scan, tagged.GetTimestamp = source.Get, source.Scan, source.GetTimestamp
+		batch.Responses, batchBytes = append(batch.Responses, tagged), batchBytes+responseBytes
+	}
+	return stream.grpcStream.SendMsg(batch)
+}
+
+func (stream *clientStream) releaseCompletions(completions []completion) {
+	var rowBytes int64
+	for index := range completions {
+		rowBytes += completions[index].rowBytes
+	}
+	stream.server.responseBudget.release(rowBytes)
+	clear(completions)
+}
+
+func (stream *clientStream) close() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.isClosed = true
+	stream.releaseCompletions(stream.completions)
+	stream.completions = nil
+	stream.canReceive.Signal()
+}

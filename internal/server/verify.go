@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+const (
+	// digestTimeout covers the wait for a worker and the read of a whole replica.
+	digestTimeout = 10 * time.Minute
+	// verifyRetryPeriod is how long a replica may stay unable to answer, as it is during a split or a move.
+	verifyRetryPeriod = 5 * time.Second
+)
+
+// verification is one Verify call.
+type verification struct {
+	server        *Server
+	readTimestamp uint64
+	// mutex serializes stream.Send.
+	mutex  sync.Mutex
+	stream grpc.ServerStreamingServer[pb.ShardVerification]
+}
+
+func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.ServerStreamingServer[pb.ShardVerification]) error {
+	server, span := service.server, request.Span
+	if span == nil {
+		span = pb.NewSpan(keyspan.Span{})
+	}
+	if failure := (&pb.ScanRequest{Span: span, ReadTimestamp: request.ReadTimestamp}).Validate(); failure != nil {
+		return failure
+	}
+	group, ctx := errgroup.WithContext(stream.Context())
+	job := &verification{server: server, readTimestamp: request.ReadTimestamp, stream: stream}
+	if job.readTimestamp == 0 {
+		response, err := callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+			server.node.Serve(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{span}}},
+				func(response *pb.Response) { done(response, response.Error) })
+		})
+		if err != nil {
+			return err
+		}
+		job.readTimestamp = response.GetTimestamp.Timestamp
+	}
+	// One shard for every five nodes keeps about one digest running on each node.
+	memberCount, err := callOnLoop(ctx, server, func(done func(int, *pb.Error)) { done(len(server.listMembers()), nil) })
+	if err != nil {
+		return err
+	}
+	group.SetLimit(1 + memberCount/targetVoterCount)
+	err = job.forEachShard(ctx, span.GetKeySpan(), func(route *pb.Route, part keyspan.Span) error {
+		group.Go(func() error { return job.verifyShard(ctx, route, part, time.Time{}) })
+		return nil
+	})
+	if groupError := group.Wait(); groupError != nil {
+		return groupError
+	}
+	return err
+}
+
+// forEachShard visits consecutive parts that together make up span.
+func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, visit func(*pb.Route, keyspan.Span) error) error {
+	for {
+		segment, err := callOnLoop(ctx, job.server, func(done func(routing.Segment, *pb.Error)) {
+			done(job.server.node.Routes.FindEdge(span, false), nil)
+		})
+		if err != nil {
+			return err
+		}
+		if segment.Route == nil {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "this node knows no shard for the span %s", segment.Span)
+		}
+		if err := visit(segment.Route, segment.Span); err != nil || segment.Span.ContainsSpan(span) {
+			return err
+		}
+		span.Start = segment.Span.End
+	}
+}
+
+// verifyShard sends the digests of span. It retries with new routes until retryDeadline, which
+// is zero for the first attempt.
+func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span keyspan.Span, retryDeadline time.Time) error {
+	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp}
+	digests, err := callOnLoop(ctx, job.server, func(done func([]*pb.ReplicaDigest, *pb.Error)) {
+		job.server.collectDigests(route.Shard, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
+	})
+	if err != nil {
+		return err
+	}
+	if retryDeadline.IsZero() {
+		retryDeadline = time.Now().Add(verifyRetryPeriod)
+	}
+	for _, digest := range digests {
+		switch code := digest.Error.GetCode(); {
+		case code == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+			return digest.Error
+		case code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && time.Now().Before(retryDeadline):
+			time.Sleep(verifyRetryPeriod / 20)
+			return job.forEachShard(ctx, span, func(route *pb.Route, part keyspan.Span) error {
+				return job.verifyShard(ctx, route, part, retryDeadline)
+			})
+		}
+	}
+	job.mutex.Lock()
+	defer job.mutex.Unlock()
+	return job.stream.Send(&pb.ShardVerification{ShardId: result.ShardId, Span: result.Span, ReadTimestamp: result.ReadTimestamp, Replicas: digests})
+}
+
+// collectDigests asks every voter. It runs on the loop.
+func (server *Server) collectDigests(descriptor *pb.ShardDescriptor, request *pb.ShardVerification, done func([]*pb.ReplicaDigest)) {
+	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica *pb.ReplicaDescriptor) bool { return !replica.IsVoter() })
+	digests, remainingCount := make([]*pb.ReplicaDigest, len(voters)), len(voters)
+	for index, voter := range voters {
+		// Watching the node fails the call as soon as it stops answering heartbeats.
+		nodeID := voter.GetNode()
+		server.node.Liveness.Watch(nodeID)
+		digestMethod.Call(server.node.Endpoint, nodeID, request, digestTimeout, func(digest *pb.ReplicaDigest, err error) {
+			server.node.Liveness.Unwatch(nodeID)
+			if err != nil {
+				digest = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+			}
+			server.node.Routes.UpdateAll(digest.Error.GetRoutes())
+			digest.NodeId, digests[index] = uint32(nodeID), digest
+			if remainingCount--; remainingCount == 0 {
+				done(digests)
+			}
+		})
+	}
+}
+
+func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
+	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
+	server.node.Store.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.ReplicaDigest{Error: failure})
+			return
+		}
+		server.executor.Submit(env.TaskBackground, func() {
+			digest, err := machine.ComputeDigest(span, readTimestamp)
+			response := &pb.ReplicaDigest{Hash: binary.BigEndian.AppendUint64(nil, digest.Hash), RowCount: digest.RowCount, ByteCount: digest.ByteCount}
+			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
+				response = &pb.ReplicaDigest{Error: failure}
+			} else if err != nil {
+				response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+			}
+			server.loop.Post(func() { respond(response) })
+		})
+	})
+}

@@ -1,0 +1,56 @@
+# Prometheus alert rules. They expect the scrape job "tidemark". docs/runbook.md has a section for each.
+groups:
+  - name: tidemark
+    rules:
+      - alert: TidemarkShardUnavailable
+        expr: max by (job) (tidemark_leaderless_replicas) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A shard has no leader, so its keys cannot be read or written. Run tidemark status.
+      - alert: TidemarkShardUnderReplicated
+        expr: sum by (job) (tidemark_under_replicated_shards) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} shards lack a live voter."
+      - alert: TidemarkNodeDown
+        expr: up{job="tidemark"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer, or has not finished starting."
+      - alert: TidemarkErasureOverdue
+        expr: min by (job) (tidemark_erasure_lag_seconds) > min by (job) (tidemark_erasure_deadline_seconds)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Deleted data is still on a disk after the erasure deadline.
+      - alert: TidemarkDiskLow
+        expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 15% of its disk free."
+      - alert: TidemarkDiskStalled
+        expr: avg_over_time(tidemark_disk_stalled[5m]) > 0.2
+        labels: {severity: warning}
+        annotations:
+          summary: "Log syncs on {{ $labels.instance }} often take longer than 500 ms."
+      - alert: TidemarkCorruption
+        expr: tidemark_corrupt_replicas_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found corrupt files since it started."
+      - alert: TidemarkClockOffset
+        expr: abs(tidemark_clock_offset_seconds) > tidemark_max_clock_offset_seconds / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value }} s away from its peers'."
+      - alert: TidemarkOverloaded
+        expr: sum by (job, instance) (rate(tidemark_request_errors_total{code="overloaded"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because its queues are full."

@@ -1,0 +1,25 @@
+# Run by "promtool test rules". Node a is healthy, and node b has every problem from minute 30 on.
+rule_files: [alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark",instance="b"}', values: 1x30 0x30}
+      - {series: 'tidemark_leaderless_replicas{job="tidemark",instance="a"}', values: 0x60}
+      - {series: 'tidemark_leaderless_replicas{job="tidemark",instance="b"}', values: 0x10 3 0x18 3x30}
+      - {series: 'tidemark_under_replicated_shards{job="tidemark",instance="b"}', values: 0x10 7x5 0x13 7x30}
+      - {series: 'tidemark_erasure_lag_seconds{job="tidemark",instance="b"}', values: 50000x30 90000x30}
+      - {series: 'tidemark_erasure_deadline_seconds{job="tidemark",instance="b"}', values: 86400x60}
+      - {series: 'tidemark_disk_available_bytes{job="tidemark",instance="b"}', values: 20x30 10x30}
+      - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="b"}', values: 100x60}
+      - {series: 'tidemark_disk_stalled{job="tidemark",instance="b"}', values: 0x30 1x30}
+      - {series: 'tidemark_corrupt_replicas_total{job="tidemark",instance="b"}', values: 0x30 1x30}
+      - {series: 'tidemark_clock_offset_seconds{job="tidemark",instance="b"}', values: 0.01x30 -0.3x30}
+      - {series: 'tidemark_max_clock_offset_seconds{job="tidemark",instance="b"}', values: 0.5x60}
+      - {series: 'tidemark_request_errors_total{job="tidemark",instance="b",code="overloaded"}', values: 0x30 0+600x30}
+    promql_expr_test:
+      - expr: count(max_over_time(ALERTS{alertstate="firing"}[29m])) or vector(0)
+        eval_time: 29m
+        exp_samples: [{labels: "{}", value: 0}]
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 59m
+        exp_samples: [{labels: "{}", value: 9}]
