@@ -1,0 +1,128 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+func TestLeaderFailureCostsBoundedVirtualTime(t *testing.T) {
+	testCases := map[string]struct {
+		injectFault func(*testNode)
+		limit       time.Duration
+	}{
+		"kill":         {(*testNode).kill, 100 * time.Millisecond},
+		"power loss":   {(*testNode).cutPower, 750 * time.Millisecond},
+		"stalled disk": {func(node *testNode) { node.process.SetStalled(env.TaskLog, true) }, 750 * time.Millisecond},
+	}
+	for name, testCase := range testCases {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			testCase.injectFault(cluster.waitForLeader())
+			startTime := cluster.world.GetMonotonicTime()
+			cluster.put("second", "value")
+			require.Less(t, cluster.world.GetMonotonicTime()-startTime, testCase.limit)
+			require.Equal(t, "value", cluster.get("first"))
+		})
+	}
+}
+
+func TestIdleShardSendsNoMessages(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		node.store.SetGCHold(1)
+	}
+	cluster.world.RunFor(time.Second)
+	messageCount := 0
+	cluster.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, _ []byte) bool {
+		if channel == transport.ChannelReplica {
+			messageCount++
+		}
+		return true
+	})
+	cluster.world.RunFor(10 * time.Second)
+	require.Zero(t, messageCount)
+}
+
+func TestDeposedLeaderServesNoLatestRead(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	deposed := cluster.waitForLeader()
+	deposed.process.Pause()
+	cluster.put("first", "newer")
+	cluster.world.Partition([]identity.NodeID{deposed.id}, []identity.NodeID{1, 2, 3, 4, 5})
+	deposed.process.Resume()
+	response := cluster.sendRequest(deposed, makeGet("first", 0), 5*time.Second)
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_NOT_LEADER, response.GetError().GetCode())
+}
+
+func TestProcessRestartWithTwoDeadNodesNeedsNoOperator(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes[:3] {
+		node.kill()
+	}
+	cluster.startNode(cluster.nodes[2])
+	require.Equal(t, "value", cluster.get("first"))
+	require.Equal(t, uint64(1), cluster.nodes[2].store.GetStats().Replicas.WitnessVerifications)
+}
+
+func TestPowerLossNeedsEveryVoterOrRecovery(t *testing.T) {
+	for _, allowsRecovery := range []bool{false, true} {
+		cluster := startTestCluster(t, 5)
+		for _, node := range cluster.nodes {
+			node.cutPower()
+		}
+		for _, node := range cluster.nodes[:4] {
+			cluster.startNode(node)
+		}
+		cluster.world.RunFor(10 * time.Second)
+		require.Nil(t, cluster.findLeader(testShardID))
+		if allowsRecovery {
+			cluster.nodes[0].store.AllowRecovery(time.Minute)
+		} else {
+			cluster.startNode(cluster.nodes[4])
+		}
+		require.Equal(t, "value", cluster.get("first"))
+	}
+}
+
+// Three replicas acknowledge a write. One returns with an old disk while the other two are cut off.
+func TestOldDiskCannotElectLeaderThatLacksAcknowledgedWrite(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	restored, oldCopy := followers[0], followers[0].fileSystem.Clone()
+	holders, others := []identity.NodeID{leader.id, followers[1].id}, []identity.NodeID{followers[2].id, followers[3].id}
+	cluster.world.Partition(append(holders, restored.id), others)
+	cluster.put("first", "acknowledged")
+
+	restored.kill()
+	restored.fileSystem = oldCopy
+	cluster.world.Heal()
+	cluster.world.Partition(holders, append(others, restored.id))
+	cluster.startNode(restored)
+	cluster.world.RunFor(10 * time.Second)
+	require.Nil(t, cluster.findLeader(testShardID))
+	require.False(t, restored.isVerified())
+
+	cluster.world.Heal()
+	require.Equal(t, "acknowledged", cluster.get("first"))
+	cluster.waitUntil("verification", 5*time.Second, restored.isVerified)
+}
+
+func TestOldDiskRejoinsThroughNewTerm(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	leader, restored := cluster.waitForLeader(), cluster.listFollowers()[0]
+	oldCopy := restored.fileSystem.Clone()
+	commitTimestamp := cluster.put("first", "newer")
+	cluster.world.RunFor(100 * time.Millisecond)
+	restored.kill()
+	restored.fileSystem = oldCopy
+	cluster.startNode(restored)
+	cluster.requireValueOnReplica(restored, "first", commitTimestamp, "newer")
+	require.NotZero(t, leader.store.GetStats().Replicas.TermRequests)
+}
