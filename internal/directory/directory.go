@@ -273,7 +273,7 @@ func (directory *Directory) applyClusterState() {
 		directory.options.OnFailure(err)
 		return
 	}
-	directory.options.Store.SetClusterVersion(directory.GetClusterVersion())
+	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
 	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
 }
 

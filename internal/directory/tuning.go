@@ -3,6 +3,8 @@ package directory
 import (
 	"cmp"
 	"time"
+
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // Defaults of Tuning.
@@ -10,7 +12,7 @@ const (
 	DefaultRepairDelay = 5 * time.Minute
 	DefaultSplitBytes  = 1536 << 20
 	// CurrentVersion is the highest cluster version that this binary supports.
-	CurrentVersion = 1
+	CurrentVersion = shard.MaxClusterVersion
 	// initialVersion is the version of a new cluster: the lowest that this binary supports.
 	initialVersion = 1
 )

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// maxPreSplitKeyCount bounds one pre-split, because shards never merge.
+const maxPreSplitKeyCount = 100_000
+
+func init() {
+	registerService(func(server *Server) {
+		pb.RegisterFleetServer(server.grpcServer, &fleetService{server: server, directory: server.node.Directory})
+	})
+}
+
+type fleetService struct {
+	pb.UnimplementedFleetServer
+	server *Server
+	// directory belongs to the loop.
+	directory *directory.Directory
+}
+
+// runOperation runs a directory operation that has no result.
+func (service *fleetService) runOperation(ctx context.Context, start func(done func(*pb.Error))) (*pb.FleetResponse, error) {
+	return callOnLoop(ctx, service.server, func(done func(*pb.FleetResponse, *pb.Error)) {
+		start(func(failure *pb.Error) { done(&pb.FleetResponse{}, failure) })
+	})
+}
+
+func (service *fleetService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	return callOnLoop(ctx, service.server, func(done func(*pb.ListNodesResponse, *pb.Error)) {
+		service.directory.ListNodeStatuses(func(statuses []directory.NodeStatus) {
+			response := &pb.ListNodesResponse{ClusterVersion: service.directory.GetClusterVersion()}
+			replicaCounts := service.directory.CountReplicas()
+			for _, status := range statuses {
+				record, summary := status.Record, status.Summary
+				response.Nodes = append(response.Nodes, &pb.NodeInfo{
+					Id: record.Id, Address: record.Address, Zone: record.Zone, State: record.State, MaxVersion: record.MaxVersion,
+					IsErased: record.IsErased, ReplicaCount: uint32(replicaCounts[identity.NodeID(record.Id)]),
+					IsReachable: summary != nil, IsDraining: summary.GetIsDraining(), LeaderCount: summary.GetLeaderCount(),
+					StoredBytes: summary.GetBytes(), RequestRate: summary.GetRequestRate(), DiskAvailableBytes: summary.GetDiskAvailableBytes(),
+				})
+			}
+			done(response, nil)
+		})
+	})
+}
+
+func (service *fleetService) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.FleetResponse, error) {
+	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.DrainNode(request, done) })
+}
+
+func (service *fleetService) SetNodeState(ctx context.Context, request *pb.SetNodeStateRequest) (*pb.FleetResponse, error) {
+	service.server.logger.Info("an operator sets a node's state", "target_node_id", request.NodeId, "state", request.State, "caller", getCaller(ctx).Name)
+	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.SetNodeState(request, done) })
+}
+
+func (service *fleetService) ListShards(ctx context.Context, _ *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
+	return callOnLoop(ctx, service.server, func(done func(*pb.ListShardsResponse, *pb.Error)) {
+		service.directory.ListShards(func(shards []*pb.ShardInfo) { done(&pb.ListShardsResponse{Shards: shards}, nil) })
+	})
+}
+
+func validateSplitKeys(keys ...[]byte) *pb.Error {
+	if len(keys) > maxPreSplitKeyCount {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%d split keys exceed the limit of %d", len(keys), maxPreSplitKeyCount)
+	}
+	for _, key := range keys {
+		if len(key) == 0 || len(key) > pb.MaxKeyBytes {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a split key has %d bytes, expected 1 to %d", len(key), pb.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+func (service *fleetService) SplitShard(ctx context.Context, request *pb.SplitShardRequest) (*pb.FleetResponse, error) {
+	if failure := validateSplitKeys(request.Key); failure != nil {
+		return nil, failure
+	}
+	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.SplitShard(request.Key, done) })
+}
+
+func (service *fleetService) PreSplit(ctx context.Context, request *pb.PreSplitRequest) (*pb.PreSplitResponse, error) {
+	if failure := validateSplitKeys(request.Keys...); failure != nil {
+		return nil, failure
+	}
+	keys := directorypb.NormalizeSplitKeys(request.Keys)
+	return callOnLoop(ctx, service.server, func(done func(*pb.PreSplitResponse, *pb.Error)) { service.directory.PreSplit(keys, done) })
+}
+
+func (service *fleetService) MoveReplica(ctx context.Context, request *pb.MoveReplicaRequest) (*pb.FleetResponse, error) {
+	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.MoveReplica(request, done) })
+}
+
+func (service *fleetService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.FleetResponse, error) {
+	return service.runOperation(ctx, func(done func(*pb.Error)) {
+		service.directory.TransferLeader(identity.ShardID(request.ShardId), identity.NodeID(request.NodeId), done)
+	})
+}
