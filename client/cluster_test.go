@@ -1,0 +1,176 @@
+package client_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+)
+
+// snapshot is the expected state at one commit timestamp.
+type snapshot struct {
+	timestamp client.Timestamp
+	rows      map[string]client.Row
+}
+
+func drawKey(random *rand.Rand) string { return fmt.Sprintf("m/%02d", random.IntN(100)) }
+
+func drawSpan(random *rand.Rand) client.Span {
+	start, end := drawKey(random), drawKey(random)
+	return client.NewSpan([]byte(min(start, end)), []byte(max(start, end)+"+"))
+}
+
+func containsKey(span client.Span, key string) bool {
+	return string(span.Start) <= key && key < string(span.End)
+}
+
+// writeRandomBatch writes to random shards, and returns the state after the write.
+func writeRandomBatch(t *testing.T, db *client.Client, random *rand.Rand, history []snapshot) snapshot {
+	rows := maps.Clone(history[len(history)-1].rows)
+	var batch client.Batch
+	if random.IntN(4) == 0 {
+		cutoff := history[len(history)-1].timestamp
+		if random.IntN(2) == 0 {
+			cutoff = history[random.IntN(len(history))].timestamp
+			batch.SetCutoff(cutoff)
+		}
+		for range 1 + random.IntN(2) {
+			span := drawSpan(random)
+			batch.DeleteRange(span)
+			maps.DeleteFunc(rows, func(key string, row client.Row) bool { return containsKey(span, key) && row.Timestamp <= cutoff })
+		}
+	}
+	isPut := map[string]bool{}
+	for range 1 + random.IntN(8) {
+		isPut[drawKey(random)] = random.IntN(5) > 0
+	}
+	value := fmt.Append(nil, len(history))
+	for key := range isPut {
+		if delete(rows, key); isPut[key] {
+			batch.Put([]byte(key), value)
+		} else {
+			batch.Delete([]byte(key))
+		}
+	}
+	if key := drawKey(random); random.IntN(3) == 0 {
+		if row, isFound := history[len(history)-1].rows[key]; isFound {
+			batch.RequireTimestamp([]byte(key), row.Timestamp)
+		} else {
+			batch.RequireAbsent([]byte(key))
+		}
+	}
+	result, err := db.Write(t.Context(), &batch)
+	require.NoError(t, err)
+	for key := range isPut {
+		if isPut[key] {
+			rows[key] = client.Row{Key: []byte(key), Value: value, Timestamp: result.CommitTimestamp}
+		}
+	}
+	return snapshot{result.CommitTimestamp, rows}
+}
+
+// TestReadsMatchAModelAcrossShards assumes that sequential writes get increasing timestamps, which
+// holds across shards because the nodes share one clock.
+func TestReadsMatchAModelAcrossShards(t *testing.T) {
+	db, random := dialCluster(), rand.New(rand.NewPCG(1, 2))
+	defer db.Close()
+	purge, err := db.DeleteRange(t.Context(), client.NewPrefixSpan([]byte("m/")))
+	require.NoError(t, err)
+	history := []snapshot{{purge.CommitTimestamp, map[string]client.Row{}}}
+	for range 150 {
+		history = append(history, writeRandomBatch(t, db, random, history))
+		state := history[len(history)-1]
+		options := client.ScanOptions{Limit: random.IntN(20), Reverse: random.IntN(2) == 0, ReplicaNodeID: uint32(max(random.IntN(10)-4, 0))}
+		if random.IntN(2) == 0 {
+			state = history[random.IntN(len(history))]
+			options.Timestamp = state.timestamp
+		}
+
+		span := drawSpan(random)
+		keys := slices.DeleteFunc(slices.Sorted(maps.Keys(state.rows)), func(key string) bool { return !containsKey(span, key) })
+		if options.Reverse {
+			slices.Reverse(keys)
+		}
+		var expected, actual []client.Row
+		for _, key := range keys {
+			expected = append(expected, state.rows[key])
+		}
+		for page, pageOptions := (client.Page{HasMore: true, Remaining: span}), options; page.HasMore; {
+			page, err = db.ScanPage(t.Context(), page.Remaining, pageOptions)
+			require.NoError(t, err)
+			require.True(t, options.Limit == 0 || len(page.Rows) <= options.Limit)
+			pageOptions.Timestamp, actual = page.ReadTimestamp, append(actual, page.Rows...)
+		}
+		require.Equal(t, expected, actual, "scan of [%s, %s) with %+v", span.Start, span.End, options)
+
+		key := drawKey(random)
+		result, err := db.Get(t.Context(), []byte(key), client.ReadOptions{Timestamp: options.Timestamp, ReplicaNodeID: options.ReplicaNodeID})
+		require.NoError(t, err)
+		require.Equal(t, state.rows[key], result.Row)
+	}
+}
+
+func TestFailedPreconditionChangesNoShard(t *testing.T) {
+	db := dialCluster()
+	defer db.Close()
+	homeKey, otherKey := []byte("z/precondition"), []byte("a/precondition")
+	existing, err := db.Put(t.Context(), homeKey, nil)
+	require.NoError(t, err)
+	var batch client.Batch
+	batch.RequireAbsent(homeKey)
+	batch.Put(otherKey, []byte("value"))
+	_, err = db.Write(t.Context(), &batch)
+	var failure *client.Error
+	require.ErrorAs(t, err, &failure)
+	require.ErrorIs(t, err, client.ErrPreconditionFailed)
+	require.Equal(t, existing.CommitTimestamp, failure.Timestamp)
+	result, err := db.Get(t.Context(), otherKey, client.ReadOptions{})
+	require.NoError(t, err)
+	require.False(t, result.Found)
+}
+
+func TestLargestBatchCrossesShards(t *testing.T) {
+	db := dialCluster()
+	defer db.Close()
+	keys := []string{"a/large", "z/large/1", "z/large/2", "z/large/3"}
+	value := make([]byte, pb.MaxValueBytes-32)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	var batch client.Batch
+	for _, key := range keys {
+		batch.Put([]byte(key), value)
+	}
+	_, err := db.Write(t.Context(), &batch)
+	require.NoError(t, err)
+	rowCount := 0
+	for row, err := range db.Scan(t.Context(), client.NewPrefixSpan([]byte("z/large")), client.ScanOptions{}).All() {
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, row.Value))
+		rowCount++
+	}
+	require.Equal(t, 3, rowCount)
+}
+
+func TestClusterRefusesFutureTimestampsAndUnknownReplicas(t *testing.T) {
+	db := dialCluster()
+	defer db.Close()
+	future := client.NewTimestamp(time.Now().Add(time.Hour))
+	var batch client.Batch
+	batch.DeleteRange(client.NewPrefixSpan([]byte("m/")))
+	batch.SetCutoff(future)
+	_, err := db.Write(t.Context(), &batch)
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorContains(t, err, "cutoff")
+	_, err = db.Get(t.Context(), []byte("k"), client.ReadOptions{Timestamp: future})
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	_, err = db.Get(t.Context(), []byte("k"), client.ReadOptions{ReplicaNodeID: 99})
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorContains(t, err, "replica_node_id is 99")
+}
