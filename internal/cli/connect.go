@@ -20,7 +20,11 @@ const maxAdminResponseBytes = 1 << 30
 func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := app.newRequestContext(ctx)
 	defer cancel()
-	cluster, err := client.Dial(ctx, client.Options{Endpoints: app.endpoints, TLS: app.tlsConfig, Timeout: app.timeout})
+	tlsConfig, err := app.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := client.Dial(ctx, client.Options{Endpoints: app.endpoints, TLS: tlsConfig, Timeout: app.timeout})
 	if err == nil {
 		app.cleanups = append(app.cleanups, func() { _ = cluster.Close() })
 	}
@@ -30,6 +34,10 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 // connect returns a gRPC connection to one of --endpoints that answers, for the administration
 // services. It is closed when the command ends.
 func (app *app) connect() (*grpc.ClientConn, error) {
+	tlsConfig, err := app.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
 	var state resolver.State
 	for _, endpoint := range app.endpoints {
 		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
@@ -37,7 +45,7 @@ func (app *app) connect() (*grpc.ClientConn, error) {
 	endpoints := manual.NewBuilderWithScheme("tidemark")
 	endpoints.InitialState(state)
 	connection, err := grpc.NewClient("tidemark:///cluster", grpc.WithResolvers(endpoints),
-		grpc.WithTransportCredentials(getCredentials(app.tlsConfig)),
+		grpc.WithTransportCredentials(getCredentials(tlsConfig)),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
 	if err == nil {
 		app.cleanups = append(app.cleanups, func() { _ = connection.Close() })

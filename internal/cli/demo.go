@@ -85,7 +85,7 @@ func (demo *demo) runSteps(ctx context.Context, directory string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, demo.cluster.Kill()) }()
-	demo.endpoints, demo.tlsConfig = demo.cluster.GetEndpoints(), nil
+	demo.endpoints, demo.certsDirectory = demo.cluster.GetEndpoints(), ""
 	database, err := demo.openWorkloadDatabase(ctx)
 	if err != nil {
 		return err

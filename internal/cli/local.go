@@ -44,6 +44,10 @@ grown. Settings are remembered; a changed one applies to each node at its next s
 			if options.SplitKeys, err = splits.getKeys(app); err != nil {
 				return err
 			}
+			if _, err := app.loadNodeCredentials(false); err != nil {
+				return err
+			}
+			options.CertsDirectory = app.certsDirectory
 			stored, err := loadLocalCluster(options.Directory)
 			if errors.Is(err, fs.ErrNotExist) {
 				config.SplitKeys = options.SplitKeys
@@ -173,7 +177,7 @@ func (app *app) printLocalNodes(cluster *local.Cluster, printsUsage bool) error 
 		}
 		if printsUsage {
 			endpoints := cluster.GetEndpoints()[:min(len(records), local.DefaultNodeCount)]
-			fmt.Fprintf(writer, "\nConsole: http://%s/\nFor other commands: export TIDEMARK_ENDPOINTS=%s\n", endpoints[0], strings.Join(endpoints, ","))
+			fmt.Fprintf(writer, "\nConsole: %s\nFor other commands: export TIDEMARK_ENDPOINTS=%s\n", cluster.Nodes[0].GetURL(), strings.Join(endpoints, ","))
 		}
 	})
 }

@@ -4,16 +4,17 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server"
 )
 
@@ -40,8 +41,8 @@ type app struct {
 	outputFormat string
 	isHex        bool
 	timeout      time.Duration
-	// tlsConfig is nil for plaintext connections.
-	tlsConfig *tls.Config
+	// certsDirectory is empty for plaintext connections.
+	certsDirectory, user string
 
 	// cleanups run in reverse order after the command.
 	cleanups []func()
@@ -92,6 +93,9 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 		return exitSuccess
 	}
 	fmt.Fprintf(stderr, "Error: %s\n", describeError(err))
+	if app.certsDirectory == "" && strings.Contains(err.Error(), "error reading server preface") {
+		fmt.Fprintln(stderr, "If the cluster uses TLS, pass --certs-dir.")
+	}
 	if !hasStarted {
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitInvalidInput
@@ -116,6 +120,8 @@ func newRootCommand(app *app) *cobra.Command {
 	flags.StringVarP(&app.outputFormat, "output", "o", "table", "output format: table or json")
 	flags.BoolVar(&app.isHex, "hex", false, "keys and values are hexadecimal, in input and output")
 	flags.DurationVar(&app.timeout, "timeout", 30*time.Second, "time limit of each request, retries included")
+	flags.StringVar(&app.certsDirectory, "certs-dir", "", "the `directory` of the certificates for mutual TLS (default: no TLS)")
+	flags.StringVar(&app.user, "user", security.AdminUser, "use this user's client certificate from --certs-dir")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
 		if err := applyEnvironment(flags); err != nil {
 			return err

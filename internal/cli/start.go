@@ -118,6 +118,9 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 			if err := config.Validate(); err != nil {
 				return newInputError("%w", err)
 			}
+			if config.Credentials, err = app.loadNodeCredentials(config.IsInsecure); err != nil {
+				return err
+			}
 			config.Hooks = app.hooks
 			return server.Run(command.Context(), config)
 		},
@@ -130,6 +133,7 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "the addresses of the cluster's first five nodes (required for a new node)")
 	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain, such as a rack or availability zone")
 	flags.Var((*sizeFlag)(&config.MemoryBytes), "memory", "the node's memory budget (default: half of the machine's or container's)")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "permit a non-loopback --listen address without TLS")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	splits.addTo(flags)
 	flags.AddFlagSet(newSettingsFlags(&config, &logLevel))

@@ -52,6 +52,8 @@ type Options struct {
 	// Settings are further flags of "tidemark start", each in the form --name=value. They
 	// replace the stored settings of the same name.
 	Settings []string
+	// CertsDirectory holds the certificate that all nodes share. If empty, they do not use TLS.
+	CertsDirectory string
 
 	// Command is the program and the arguments before "start". The default is this executable.
 	Command []string
@@ -79,14 +81,15 @@ type Cluster struct {
 
 // state is the content of cluster.json.
 type state struct {
-	FormatVersion int                `json:"format_version"`
-	ClusterID     identity.ClusterID `json:"cluster_id,string"`
-	BasePort      int                `json:"base_port"`
-	ZoneCount     int                `json:"zone_count"`
-	MemoryBytes   int64              `json:"memory_bytes"`
-	JoinAddresses []string           `json:"join_addresses"`
-	Settings      []string           `json:"settings"`
-	Nodes         []*Node            `json:"nodes"`
+	FormatVersion  int                `json:"format_version"`
+	ClusterID      identity.ClusterID `json:"cluster_id,string"`
+	BasePort       int                `json:"base_port"`
+	ZoneCount      int                `json:"zone_count"`
+	MemoryBytes    int64              `json:"memory_bytes"`
+	CertsDirectory string             `json:"certs_dir,omitempty"`
+	JoinAddresses  []string           `json:"join_addresses"`
+	Settings       []string           `json:"settings"`
+	Nodes          []*Node            `json:"nodes"`
 }
 
 // Node is one data directory and its address.
@@ -101,7 +104,8 @@ type Node struct {
 	LogPath string `json:"-"`
 
 	// child is the last process that this Cluster started for the node, or nil.
-	child *child
+	child   *child
+	cluster *Cluster
 }
 
 // Load opens the existing cluster in options.Directory and changes nothing. The error matches
@@ -140,6 +144,11 @@ func Open(options Options) (*Cluster, error) {
 	}
 	if options.MemoryBytes != 0 {
 		cluster.state.MemoryBytes = options.MemoryBytes
+	}
+	if options.CertsDirectory != "" {
+		if cluster.state.CertsDirectory, err = filepath.Abs(options.CertsDirectory); err != nil {
+			return nil, err
+		}
 	}
 	cluster.state.Settings = mergeSettings(cluster.state.Settings, options.Settings)
 	_, err = cluster.AddNodes(options.NodeCount - len(cluster.Nodes))
@@ -208,6 +217,7 @@ func (cluster *Cluster) writeState() error {
 
 func (cluster *Cluster) appendNode(node *Node) {
 	node.DataDirectory = cluster.getPath("node-" + strconv.Itoa(len(cluster.Nodes)+1))
+	node.cluster = cluster
 	node.LogPath = node.DataDirectory + ".log"
 	cluster.Nodes = append(cluster.Nodes, node)
 }
@@ -320,6 +330,7 @@ func (cluster *Cluster) describeProcess(node *Node) (*Process, error) {
 			"--advertise=" + node.Address,
 			"--join=" + strings.Join(cluster.state.JoinAddresses, ","),
 			"--zone=" + node.Zone,
+			"--certs-dir=" + cluster.state.CertsDirectory,
 			"--split-keys-file=" + cluster.getPath(splitFileName),
 			"--memory=" + strconv.FormatInt(max(memoryBytes/int64(nodeCount), minMemoryBytes), 10),
 		}, cluster.state.Settings),

@@ -15,12 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/security"
 )
 
 const pollInterval = 25 * time.Millisecond
@@ -207,10 +209,30 @@ func sleep(ctx context.Context, duration time.Duration) error {
 	}
 }
 
+func (node *Node) usesTLS() bool {
+	return node.cluster != nil && node.cluster.state.CertsDirectory != ""
+}
+
+// GetURL returns the address of the node's console.
+func (node *Node) GetURL() string {
+	if node.usesTLS() {
+		return "https://" + node.Address + "/"
+	}
+	return "http://" + node.Address + "/"
+}
+
 // Dial returns a gRPC connection to the node, which reconnects promptly after a restart.
 func (node *Node) Dial() (*grpc.ClientConn, error) {
+	transportCredentials := insecure.NewCredentials()
+	if node.usesTLS() {
+		files, err := security.LoadNodeCredentials(node.cluster.state.CertsDirectory)
+		if err != nil {
+			return nil, err
+		}
+		transportCredentials = credentials.NewTLS(files.NewPeerConfig())
+	}
 	return grpc.NewClient("passthrough:///"+node.Address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: pollInterval, Multiplier: 1.2, MaxDelay: 10 * pollInterval},

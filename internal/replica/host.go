@@ -72,7 +72,7 @@ type Stats struct {
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
 	Rejoins, WitnessVerifications, TermRequests, Checkpoints                  uint64
-	MembershipChanges, Splits                                  uint64
+	MembershipChanges, Splits                                                 uint64
 }
 
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
@@ -85,10 +85,10 @@ type Host struct {
 	readyReads                                         []*read
 
 	proposalBytes    int
-	readCount int // Reads that wait.
+	readCount        int // Reads that wait.
 	runningReadCount atomic.Int64
 	isApplyPaused    bool
-	isDiskFull bool
+	isDiskFull       bool
 	recoveryDeadline time.Duration
 
 	// Method values, bound once to avoid an allocation in each cycle.

@@ -55,17 +55,17 @@ type follower struct {
 	// isReplicating is true if its last response accepted an append.
 	isReplicating bool
 	isVerified    bool
-	isDiskFull bool
+	isDiskFull    bool
 	// needsHeartbeat is true until it responds after a change of its liveness.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
 	progressTime time.Duration
 	// liveTime is the last tick at which its node was live.
-	liveTime time.Duration
+	liveTime       time.Duration
 	confirmedRound uint64
 	// isFastest is true if it was in the first majority to confirm a round that went to all.
 	isFastest bool
-	marker         marker
+	marker    marker
 }
 
 func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
@@ -191,8 +191,8 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	}
 	lastIndex, commitIndex := replica.getLastIndex(), replica.hardState.Commit
 	for _, follower := range leadership.followers {
-		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex && 
-follower.isVerified && !follower.isDiskFull && !follower.needsHeartbeat
+		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex &&
+			follower.isVerified && !follower.isDiskFull && !follower.needsHeartbeat
 		isLive := replica.isLive(follower.id)
 		if isLive {
 			follower.liveTime = now

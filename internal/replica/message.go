@@ -56,7 +56,7 @@ const (
 	flagRecovery                             // The vote request belongs to a recovery election.
 	flagForced                               // The recovery may proceed without some voters.
 	flagNeedsMarker                          // The probe also asks the leader for a marker.
-	flagDiskFull // The sender's disk has no space for puts.
+	flagDiskFull                             // The sender's disk has no space for puts.
 	flagReject                               // Encodes Raft.Reject.
 )
 

@@ -21,7 +21,6 @@ func (storage raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState,
 	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, makeConfState(storage.replica.state.Descriptor), nil
 }
 
-
 // Snapshot returns only a position. The store streams the data, and Raft never restores it:
 // the receiver reopens its replica from the installed checkpoint.
 func (storage raftStorage) Snapshot() (*raftpb.Snapshot, error) {
@@ -49,13 +48,13 @@ func (adapter raftLogger) logMessage(level slog.Level, format string, arguments 
 	}
 }
 
-func (adapter raftLogger) Debug(...any)               {}
-func (adapter raftLogger) Debugf(string, ...any)      {}
-func (adapter raftLogger) Info(arguments ...any)      { adapter.Infof("%v", arguments) }
-func (adapter raftLogger) Warning(arguments ...any)   { adapter.Infof("%v", arguments) }
-func (adapter raftLogger) Error(arguments ...any)     { adapter.Errorf("%v", arguments) }
-func (adapter raftLogger) Fatal(arguments ...any)     { adapter.Panicf("%v", arguments) }
-func (adapter raftLogger) Panic(arguments ...any)     { adapter.Panicf("%v", arguments) }
+func (adapter raftLogger) Debug(...any)             {}
+func (adapter raftLogger) Debugf(string, ...any)    {}
+func (adapter raftLogger) Info(arguments ...any)    { adapter.Infof("%v", arguments) }
+func (adapter raftLogger) Warning(arguments ...any) { adapter.Infof("%v", arguments) }
+func (adapter raftLogger) Error(arguments ...any)   { adapter.Errorf("%v", arguments) }
+func (adapter raftLogger) Fatal(arguments ...any)   { adapter.Panicf("%v", arguments) }
+func (adapter raftLogger) Panic(arguments ...any)   { adapter.Panicf("%v", arguments) }
 
 func (adapter raftLogger) Infof(format string, arguments ...any) {
 	adapter.logMessage(slog.LevelDebug, format, arguments)

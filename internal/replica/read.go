@@ -28,13 +28,13 @@ const (
 //  3. The applied timestamp has reached the read's.
 //  4. The overlapping writes prepared at or below it are resolved.
 type read struct {
-	replica *Replica
-	span      keyspan.Span
+	replica         *Replica
+	span            keyspan.Span
 	ignoresPrepared bool
-	index     uint64
-	barrier   hlc.Timestamp
-	timestamp hlc.Timestamp
-	deadline  time.Duration
+	index           uint64
+	barrier         hlc.Timestamp
+	timestamp       hlc.Timestamp
+	deadline        time.Duration
 
 	// Either request and respond are set, or done is.
 	request *pb.Request
@@ -257,4 +257,3 @@ func (read *read) execute() *pb.Response {
 	}
 	return response
 }
-

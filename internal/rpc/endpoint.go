@@ -66,7 +66,7 @@ type Endpoint struct {
 	stats      Stats
 }
 
-// NewEndpoint returns an endpoint and registers it on transport.ChannelRPC.
+// NewEndpoint returns an endpoint and registers it on transport.ChannelRPC and ChannelSnapshot.
 func NewEndpoint(options Options) *Endpoint {
 	endpoint := &Endpoint{
 		options: options,
@@ -75,6 +75,7 @@ func NewEndpoint(options Options) *Endpoint {
 		lastCallID: uint64(options.Transport.GetBootID(options.NodeID)) >> 1,
 	}
 	options.Transport.Register(transport.ChannelRPC, endpoint.receiveMessage)
+	options.Transport.Register(transport.ChannelSnapshot, endpoint.receiveMessage)
 	options.Transport.SubscribeDisconnect(func(node identity.NodeID) { endpoint.failCalls(node, 0) })
 	if options.Liveness != nil {
 		options.Liveness.Subscribe(func(node identity.NodeID, event liveness.Event) {
@@ -98,12 +99,12 @@ func (endpoint *Endpoint) GetStats() Stats {
 	return stats
 }
 
-func (endpoint *Endpoint) startCall(request Message, timeout time.Duration, pending *call) {
+func (endpoint *Endpoint) startCall(channel transport.Channel, request Message, timeout time.Duration, pending *call) {
 	endpoint.lastCallID++
 	endpoint.stats.CallCount++
 	callID, cause := endpoint.lastCallID, ErrTimeout
 	isDown := endpoint.options.Liveness != nil && !endpoint.options.Liveness.IsLive(pending.to)
-	if isDown || !endpoint.sendRequest(pending.to, pending.method, callID, request) {
+	if isDown || !endpoint.sendRequest(pending.to, channel, pending.method, callID, request) {
 		timeout, cause = 0, fmt.Errorf("%w: %w", ErrNotDelivered, ErrPeerDown)
 	}
 	pending.bootID = endpoint.options.Transport.GetBootID(pending.to)
@@ -139,9 +140,9 @@ func (endpoint *Endpoint) failCalls(node identity.NodeID, currentBootID identity
 	}
 }
 
-func (endpoint *Endpoint) sendRequest(to identity.NodeID, method MethodID, callID uint64, request Message) bool {
+func (endpoint *Endpoint) sendRequest(to identity.NodeID, channel transport.Channel, method MethodID, callID uint64, request Message) bool {
 	if to != endpoint.options.NodeID {
-		return endpoint.sendMessage(to, kindRequest, method, callID, request)
+		return endpoint.sendMessage(to, channel, kindRequest, method, callID, request)
 	}
 	endpoint.options.Loop.Defer(env.PhasePropose, func() {
 		if target := endpoint.services[method]; target != nil {
@@ -160,7 +161,7 @@ func (endpoint *Endpoint) sendResponse(to identity.NodeID, callID uint64, respon
 	case to == endpoint.options.NodeID:
 		endpoint.options.Loop.Defer(env.PhasePropose, func() { endpoint.finishCall(callID, response, nil) })
 	default:
-		endpoint.sendMessage(to, kindResponse, 0, callID, response)
+		endpoint.sendMessage(to, transport.ChannelRPC, kindResponse, 0, callID, response)
 	}
 }
 
@@ -168,7 +169,7 @@ func appendHeader(buffer []byte, kind byte, method MethodID, callID uint64) []by
 	return binary.LittleEndian.AppendUint64(append(buffer, kind, byte(method)), callID)
 }
 
-func (endpoint *Endpoint) sendMessage(to identity.NodeID, kind byte, method MethodID, callID uint64, body Message) bool {
+func (endpoint *Endpoint) sendMessage(to identity.NodeID, channel transport.Channel, kind byte, method MethodID, callID uint64, body Message) bool {
 	bodyBytes := body.SizeVT()
 	buffer := slices.Grow(appendHeader(endpoint.buffer[:0], kind, method, callID), bodyBytes)[:headerBytes+bodyBytes]
 	if _, err := body.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
@@ -177,7 +178,7 @@ func (endpoint *Endpoint) sendMessage(to identity.NodeID, kind byte, method Meth
 	if cap(buffer) <= maxRetainedBufferBytes {
 		endpoint.buffer = buffer
 	}
-	return endpoint.options.Transport.Send(to, transport.ChannelRPC, buffer)
+	return endpoint.options.Transport.Send(to, channel, buffer)
 }
 
 func (endpoint *Endpoint) receiveMessage(from identity.NodeID, payload []byte) {

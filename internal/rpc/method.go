@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // Errors of a failed call, for errors.Is. Each error matches one of the causes, and also
@@ -44,6 +45,7 @@ type MethodID uint8
 // Method describes one kind of call. It is immutable, and normally a package-level variable.
 type Method[Request, Response Message] struct {
 	id          MethodID
+	channel     transport.Channel // Of the requests.
 	newRequest  func() Message
 	newResponse func() Message
 }
@@ -54,9 +56,17 @@ func NewMethod[Request, Response any, RequestPointer MessagePointer[Request], Re
 ) Method[RequestPointer, ResponsePointer] {
 	return Method[RequestPointer, ResponsePointer]{
 		id:          id,
+		channel:     transport.ChannelRPC,
 		newRequest:  func() Message { return RequestPointer(new(Request)) },
 		newResponse: func() Message { return ResponsePointer(new(Response)) },
 	}
+}
+
+// AsBulk returns the same method with its requests on transport.ChannelSnapshot, where they do
+// not delay other calls.
+func (method Method[Request, Response]) AsBulk() Method[Request, Response] {
+	method.channel = transport.ChannelSnapshot
+	return method
 }
 
 // Handle makes endpoint serve the method. The handler calls respond at most once, on the loop,
@@ -80,7 +90,7 @@ func (method Method[Request, Response]) Handle(
 func (method Method[Request, Response]) Call(
 	endpoint *Endpoint, to identity.NodeID, request Request, timeout time.Duration, done func(Response, error),
 ) {
-	endpoint.startCall(request, timeout, &call{
+	endpoint.startCall(method.channel, request, timeout, &call{
 		to: to, method: method.id, newResponse: method.newResponse,
 		done: func(message Message, err error) {
 			response, _ := message.(Response)
@@ -91,5 +101,5 @@ func (method Method[Request, Response]) Call(
 
 // Notify sends request to a node, best effort. The handler's response is discarded.
 func (method Method[Request, Response]) Notify(endpoint *Endpoint, to identity.NodeID, request Request) {
-	endpoint.sendRequest(to, method.id, noCallID, request)
+	endpoint.sendRequest(to, method.channel, method.id, noCallID, request)
 }

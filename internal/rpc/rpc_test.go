@@ -64,7 +64,7 @@ func TestCallsCompleteOnceDespiteDuplicates(t *testing.T) {
 	world, caller, _ := startPair()
 	world.SetConditions(simenv.Conditions{DuplicateProbability: 1, ReorderProbability: 0.5, ReorderDelay: time.Millisecond})
 	results := map[string]*outcome{
-		"first": caller.startCall(echoMethod, 2, "first"), "second": caller.startCall(echoMethod, 2, "second"),
+		"first": caller.startCall(echoMethod, 2, "first"), "bulk": caller.startCall(echoMethod.AsBulk(), 2, "bulk"),
 		"local": caller.startCall(echoMethod, 1, "local"),
 	}
 	require.Zero(t, results["local"].doneCount)

@@ -87,6 +87,7 @@ func LoadClientConfig(directory, user string) (*tls.Config, error) {
 
 // NodeCredentials holds a node's certificate and the authorities that it trusts. It is safe for
 // concurrent use. A Reload affects the later handshakes of every configuration that it returned.
+// A nil value returns nil configurations, which select plaintext.
 type NodeCredentials struct {
 	directory string
 	current   atomic.Pointer[credentialSet]
@@ -162,6 +163,9 @@ func (credentials *NodeCredentials) NewPeerConfig() *tls.Config {
 }
 
 func (credentials *NodeCredentials) newConfig(verify func(*credentialSet, []*x509.Certificate) error) *tls.Config {
+	if credentials == nil {
+		return nil
+	}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// crypto/tls cannot replace its trusted authorities, so VerifyConnection verifies instead.

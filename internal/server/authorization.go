@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/security"
 )
 
 // Caller identifies a client. It is zero on a plaintext connection.
@@ -55,6 +56,16 @@ func (server *Server) authorizeMethod(caller Caller, method string) *pb.Error {
 func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if failure := server.authorizeMethod(getCaller(ctx), info.FullMethod); failure != nil {
 		return nil, failure
+	}
+	return handle(ctx, request)
+}
+
+// interceptStartup guards the formation service before the roles are loaded.
+func (server *Server) interceptStartup(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if server.config.Credentials != nil {
+		if failure := security.NewPolicy(nil).AuthorizeLevel(getCaller(ctx).Name, security.LevelNode, info.FullMethod); failure != nil {
+			return nil, failure
+		}
 	}
 	return handle(ctx, request)
 }

@@ -62,6 +62,9 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("clock_offset_seconds", "This node's clock minus the median of its peers.", sample.liveness.ClockOffset.Seconds())
 	emitGauge("max_clock_offset_seconds", "The value of --max-clock-offset.", server.config.MaxClockOffset.Seconds())
 	emitGauge("erasure_deadline_seconds", "The value of --erasure-deadline.", server.config.ErasureDeadline.Seconds())
+	if credentials := server.config.Credentials; credentials != nil {
+		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
+	}
 	if sample.erasedThrough != 0 {
 		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster.",
 			time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())

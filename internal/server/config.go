@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/security"
 )
 
 // The lowest accepted values of settings.
@@ -36,8 +36,9 @@ type Config struct {
 	SplitBytes int64
 	Tuning     directory.Tuning
 
-	// ClientTLS serves gRPC and HTTP connections. PeerTLS serves and dials peers. Nil means plaintext.
-	ClientTLS, PeerTLS *tls.Config
+	// Credentials is nil for plaintext, which needs a loopback address or IsInsecure.
+	Credentials *security.NodeCredentials
+	IsInsecure  bool
 
 	Logger *slog.Logger
 	Hooks  Hooks

@@ -64,8 +64,8 @@ type probeResult struct {
 func callFormation[T any](ctx context.Context, config *Config, address string, timeout time.Duration,
 	call func(context.Context, pb.FormationClient) (*T, error)) (*T, error) {
 	transportCredentials := insecure.NewCredentials()
-	if config.PeerTLS != nil {
-		transportCredentials = credentials.NewTLS(config.PeerTLS)
+	if config.Credentials != nil {
+		transportCredentials = credentials.NewTLS(config.Credentials.NewPeerConfig())
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)))

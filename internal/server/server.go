@@ -106,11 +106,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	server.identity.Store(&stored)
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := config.openListener()
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer listener.Close()
+	if config.Credentials != nil {
+		go config.Credentials.WatchFiles(ctx.Done(), certificateReloadInterval, config.Logger)
+	}
 	if err := server.serveListener(ctx, listener); !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -119,14 +122,14 @@ func Run(ctx context.Context, config Config) error {
 
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
 	peerListener, clientListener := transport.SplitListener(listener)
-	router := newClientRouter(clientListener, server.config.ClientTLS)
+	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
 	go router.run(ctx)
 	httpServer := server.newHTTPServer()
 	go func() { _ = httpServer.Serve(router.newListener(router.httpConnections)) }()
 	defer httpServer.Close()
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials()), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials()), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
 	pb.RegisterFormationServer(startupServer, &formationService{server: server})
@@ -185,7 +188,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 	server.logger = server.logger.With("node_id", stored.NodeID)
 	server.network = transport.NewTCP(transport.TCPOptions{
 		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.bootID, Address: config.AdvertiseAddress,
-		Listener: peerListener, Loop: server.loop, Clock: clock, TLS: config.PeerTLS, IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
+		Listener: peerListener, Loop: server.loop, Clock: clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
 	})
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},

@@ -28,11 +28,11 @@ const (
 
 type maintenanceState struct {
 	nextSweepTime, nextRotationTime time.Duration
-	sweepCount      uint64
-	compactionCount int
-	isReclaiming    bool
-	isDiskFull      bool
-	diskUsage       env.DiskUsage
+	sweepCount                      uint64
+	compactionCount                 int
+	isReclaiming                    bool
+	isDiskFull                      bool
+	diskUsage                       env.DiskUsage
 
 	gcHold         hlc.Timestamp
 	clusterVersion uint32

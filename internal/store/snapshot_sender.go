@@ -21,7 +21,7 @@ const (
 	snapshotRetryDelay = 200 * time.Millisecond
 )
 
-var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128)
+var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128).AsBulk()
 
 // outgoingSnapshots are the snapshots that this node's leaders owe to their followers.
 type outgoingSnapshots struct {

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"crypto/tls"
+	"net/http"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/security"
+)
+
+// secureCluster has the users admin, app, scraper and guest.
+type secureCluster struct {
+	*local.Cluster
+	commandRunner
+	certsDirectory string
+}
+
+func startSecureCluster(t *testing.T) secureCluster {
+	directory := filepath.Join(t.TempDir(), "certs")
+	offline := commandRunner{t, []string{"--certs-dir", directory}}
+	offline.requireExit(exitSuccess, "cert", "create-ca")
+	offline.requireExit(exitSuccess, "cert", "create-node", "127.0.0.1")
+	for _, user := range []string{"admin", "app", "scraper", "guest"} {
+		offline.requireExit(exitSuccess, "cert", "create-client", user)
+	}
+	cluster := localtest.StartCluster(t, local.Options{CertsDirectory: directory, SplitKeys: [][]byte{[]byte("chat/m")}})
+	runner := newCommandRunner(t, cluster)
+	runner.globalArguments = append(runner.globalArguments, offline.globalArguments...)
+	return secureCluster{cluster, runner, directory}
+}
+
+func (cluster secureCluster) loadConfig(user string) *tls.Config {
+	config, err := security.LoadClientConfig(cluster.certsDirectory, user)
+	require.NoError(cluster.t, err)
+	return config
+}
+
+func (cluster secureCluster) getPage(user string, node *local.Node, path string) *http.Response {
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: cluster.loadConfig(user), DisableKeepAlives: true}}
+	response, err := client.Get(node.GetURL() + path)
+	require.NoError(cluster.t, err)
+	require.NoError(cluster.t, response.Body.Close())
+	return response
+}
+
+// waitForRoles returns once every node enforces the earlier changes, which precede this one.
+func (cluster secureCluster) waitForRoles(action string, expectedStatus int) {
+	cluster.requireExit(exitSuccess, "role", action, "monitor", "scraper")
+	for _, node := range cluster.Nodes {
+		require.Eventually(cluster.t, func() bool { return cluster.getPage("scraper", node, "metrics").StatusCode == expectedStatus },
+			30*time.Second, 20*time.Millisecond)
+	}
+}
+
+func TestSecureCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	cluster.requireExit(exitSuccess, "role", "grant", "chat", "read,write", "--prefix", "chat/")
+	cluster.requireExit(exitSuccess, "role", "grant", "chat", "range-delete", "--prefix", "chat/a")
+	cluster.requireExit(exitSuccess, "role", "assign", "chat", "app")
+	cluster.requireExit(exitInvalidInput, "role", "assign", "misspelled", "app")
+	cluster.requireExit(exitInvalidInput, "role", "grant", "chat", "execute", "--all")
+	cluster.waitForRoles("assign", http.StatusOK)
+	require.Contains(t, cluster.requireExit(exitSuccess, "role", "list").stdout, "range-delete")
+
+	for _, test := range []struct {
+		user         string
+		expectedCode int
+		arguments    []string
+	}{
+		{"app", exitSuccess, []string{"put", "chat/a1", "value"}},
+		{"app", exitSuccess, []string{"put", "chat/z1", "value"}},
+		{"app", exitSuccess, []string{"scan", "--prefix", "chat/"}},
+		{"app", exitSuccess, []string{"delete-range", "--prefix", "chat/a", "--yes"}},
+		{"app", exitPermissionDenied, []string{"delete-range", "--prefix", "chat/", "--yes"}},
+		{"app", exitSuccess, []string{"get", "chat/z1"}},
+		{"app", exitPermissionDenied, []string{"put", "other", "value"}},
+		{"app", exitPermissionDenied, []string{"scan", "--all"}},
+		{"app", exitPermissionDenied, []string{"status"}},
+		{"app", exitPermissionDenied, []string{"role", "assign", "admin", "app"}},
+		{"scraper", exitSuccess, []string{"status"}},
+		{"scraper", exitPermissionDenied, []string{"get", "chat/z1"}},
+		{"scraper", exitPermissionDenied, []string{"verify"}},
+		{"guest", exitPermissionDenied, []string{"get", "chat/z1"}},
+		{"admin", exitSuccess, []string{"verify"}},
+	} {
+		cluster.requireExit(test.expectedCode, append(test.arguments, "--user", test.user)...)
+	}
+	require.Contains(t, newCommandRunner(t, cluster.Cluster).requireExit(exitUnavailable, "status", "--timeout=1s").stderr, "--certs-dir")
+
+	node := cluster.Nodes[0]
+	require.Equal(t, http.StatusOK, cluster.getPage("guest", node, "livez").StatusCode)
+	require.Equal(t, http.StatusForbidden, cluster.getPage("app", node, "metrics").StatusCode)
+	require.Equal(t, http.StatusForbidden, cluster.getPage("scraper", node, "debug/pprof/").StatusCode)
+	require.Equal(t, http.StatusOK, cluster.getPage("admin", node, "debug/pprof/").StatusCode)
+
+	connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("admin"))))
+	require.NoError(t, err)
+	_, err = pb.NewFormationClient(connection).Probe(t.Context(), &pb.ProbeRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	require.NoError(t, connection.Close())
+
+	cluster.requireExit(exitSuccess, "role", "revoke", "chat", "read", "--prefix", "chat/z")
+	cluster.waitForRoles("unassign", http.StatusForbidden)
+	cluster.requireExit(exitPermissionDenied, "get", "chat/z1", "--user", "app")
+
+	cluster.requireExit(exitInvalidInput, "cert", "create-node", "127.0.0.1")
+	cluster.requireExit(exitSuccess, "cert", "create-node", "127.0.0.1", "renewed.test", "--overwrite")
+	require.Eventually(t, func() bool { return len(cluster.getPage("guest", node, "livez").TLS.PeerCertificates[0].DNSNames) == 1 },
+		30*time.Second, 50*time.Millisecond)
+}
+
+func TestNonLoopbackListenerNeedsTLSOrInsecure(t *testing.T) {
+	result := commandRunner{t: t}.runWithInput("", "start", "--data-dir", t.TempDir(), "--listen=0.0.0.0:0", "--advertise=127.0.0.1:1", "--join=127.0.0.1:1")
+	require.NotEqual(t, exitSuccess, result.exitCode)
+	require.Contains(t, result.stderr, "--insecure")
+}
