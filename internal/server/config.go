@@ -50,6 +50,8 @@ type Hooks struct {
 	WrapFS func(env.FS) env.FS
 	// WrapClock wraps the source of the hybrid logical clock.
 	WrapClock func(env.Clock) env.Clock
+	// WrapExecutor wraps the executor of the node's tasks.
+	WrapExecutor func(env.Executor) env.Executor
 	// IsPeerBlocked drops the peer messages for which it returns true. It runs on the loop.
 	IsPeerBlocked func(from, to identity.NodeID) bool
 }

@@ -177,7 +177,10 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource := env.FS(osfs.New()), env.Clock(server.loop)
+	fileSystem, timeSource, executor := env.FS(osfs.New()), env.Clock(server.loop), env.Executor(server.executor)
+	if config.Hooks.WrapExecutor != nil {
+		executor = config.Hooks.WrapExecutor(executor)
+	}
 	if config.Hooks.WrapFS != nil {
 		fileSystem = config.Hooks.WrapFS(fileSystem)
 	}
@@ -194,7 +197,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory, MemoryBytes: config.MemoryBytes,
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
-		Tuning: config.Tuning, Loop: server.loop, Executor: server.executor, FS: fileSystem, Clock: clock, Transport: server.network,
+		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: clock, Transport: server.network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
 	}

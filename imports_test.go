@@ -1,0 +1,106 @@
+// Package tidemark_test holds the checks that concern the whole repository.
+package tidemark_test
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const modulePrefix = "github.com/wilvane/tidemark/"
+
+// layers lists the packages from the top down. A package may import only those of lower layers,
+// and those in its own directory tree, which share its layer.
+var layers = [][]string{
+	{"cmd", "examples"},
+	{"internal/chaos", "internal/simulation"},
+	{"internal/cli"},
+	{"internal/workload", "internal/local", "internal/server"},
+	{"client", "internal/node"},
+	{"internal/purge"},
+	{"internal/coordinator", "internal/directory"},
+	{"internal/store", "internal/placement"},
+	{"internal/replica"},
+	{"internal/shard", "internal/rpc", "internal/routing", "internal/security"},
+	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
+	{"internal/manifest", "internal/transport"},
+	{"internal/table"},
+	{"api", "internal/tombstone"},
+	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/version"},
+}
+
+func isWithin(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }
+
+// findLayer returns the longest entry of layers that contains path, and the index of its layer.
+func findLayer(path string) (tree string, layerIndex int) {
+	for index, trees := range layers {
+		for _, candidate := range trees {
+			if isWithin(path, candidate) && len(candidate) > len(tree) {
+				tree, layerIndex = candidate, index
+			}
+		}
+	}
+	return tree, layerIndex
+}
+
+// listImports maps each package to the imports of its non-test files, without modulePrefix.
+func listImports(t *testing.T) map[string][]string {
+	imports := map[string][]string{}
+	require.NoError(t, filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == "." {
+			return err
+		}
+		if slices.Contains([]string{".git", "bin", "dist", "experiments", "tools", "testdata", "node_modules"}, entry.Name()) {
+			return filepath.SkipDir
+		}
+		if parsed, err := build.ImportDir(path, 0); err == nil && len(parsed.GoFiles) > 0 {
+			imports[path] = []string{}
+			for _, imported := range parsed.Imports {
+				imports[path] = append(imports[path], strings.TrimPrefix(imported, modulePrefix))
+			}
+		}
+		return nil
+	}))
+	require.Contains(t, imports["internal/table"], "github.com/cockroachdb/pebble/v2/sstable")
+	return imports
+}
+
+func TestImportsPointDown(t *testing.T) {
+	imports := listImports(t)
+	for path, importedPaths := range imports {
+		tree, layerIndex := findLayer(path)
+		assert.NotEmpty(t, tree, "%s is in no layer", path)
+		for _, imported := range importedPaths {
+			if importedTree, importedIndex := findLayer(imported); imports[imported] != nil && importedTree != tree {
+				assert.Greater(t, importedIndex, layerIndex, "%s imports %s, which is not in a lower layer", path, imported)
+			}
+			if isWithin(imported, "github.com/cockroachdb/pebble") {
+				assert.Equal(t, "internal/table", tree, "%s imports %s", path, imported)
+			}
+		}
+	}
+}
+
+func TestClientAndCheckerDoNotReachTheEngine(t *testing.T) {
+	imports := listImports(t)
+	var requireIndependent func(chain []string)
+	requireIndependent = func(chain []string) {
+		path := chain[len(chain)-1]
+		for _, forbidden := range []string{"github.com/cockroachdb/pebble", "go.etcd.io/raft", "internal/tombstone"} {
+			require.False(t, isWithin(path, forbidden), strings.Join(chain, " imports "))
+		}
+		for _, imported := range imports[path] {
+			requireIndependent(append(chain, imported))
+		}
+	}
+	for _, path := range []string{"client", "tuple", "internal/checker"} {
+		require.Contains(t, imports, path)
+		requireIndependent([]string{path})
+	}
+}
