@@ -66,7 +66,7 @@ func (failure *Error) Error() string {
 }
 
 // Is reports whether target is the error's kind.
-func (failure *Error) Is(target error) bool { return target == errorKinds[failure.Code] } //nolint:errorlint // Is compares one level.
+func (failure *Error) Is(target error) bool { return target == errorKinds[failure.Code] }
 
 // Unwrap returns the cause that ended the retries, or nil.
 func (failure *Error) Unwrap() error { return failure.cause }

@@ -80,7 +80,7 @@ func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetR
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
 	}
-	defer channel.Close() //nolint:errcheck // It fails only if the channel is closed already.
+	defer channel.Close()
 	response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
 	if err == nil {
 		err = client.installRoutes(response, address)
