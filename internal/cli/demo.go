@@ -80,11 +80,12 @@ func (demo *demo) runSteps(ctx context.Context, directory string) (err error) {
 	demo.printProgress("1. Starting %d nodes. Each of %d shards has a replica on every node.", local.DefaultNodeCount, demoShardCount)
 	demo.cluster, err = local.Start(ctx, local.Options{
 		Directory: directory, MemoryBytes: demoMemoryBytes, SplitKeys: workload.GetSplitKeys(config, demoShardCount),
+		Settings: []string{"--disable-balancing=true"},
 	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, demo.cluster.Kill()) }()
+	defer func() { err = errors.Join(err, demo.cluster.Kill(), demo.cluster.RemoveWitnesses()) }()
 	demo.endpoints, demo.certsDirectory = demo.cluster.GetEndpoints(), ""
 	database, err := demo.openWorkloadDatabase(ctx)
 	if err != nil {

@@ -237,16 +237,19 @@ func (app *app) readSplitKeys(path string, flags keyFlags) (keys [][]byte, err e
 	return keys, nil
 }
 
-func (app *app) runPreSplit(ctx context.Context, fleet pb.FleetClient, request *pb.PreSplitRequest) error {
-	startTime := time.Now()
-	err := app.pollUntilDone(ctx, func() (string, error) {
+func (app *app) waitForPreSplit(ctx context.Context, fleet pb.FleetClient, request *pb.PreSplitRequest) error {
+	return app.pollUntilDone(ctx, func() (string, error) {
 		progress, err := callFleet(ctx, app, fleet.PreSplit, request)
 		if progress.GetRemainingKeyCount()+progress.GetMovingShardCount() == 0 {
 			return "", err
 		}
 		return fmt.Sprintf("%s left, %s moving.", formatCount(progress.RemainingKeyCount, "key"), formatCount(progress.MovingShardCount, "shard")), nil
 	})
-	if err != nil {
+}
+
+func (app *app) runPreSplit(ctx context.Context, fleet pb.FleetClient, request *pb.PreSplitRequest) error {
+	startTime := time.Now()
+	if err := app.waitForPreSplit(ctx, fleet, request); err != nil {
 		return err
 	}
 	elapsed := time.Since(startTime).Round(time.Millisecond)

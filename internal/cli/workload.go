@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
@@ -33,6 +35,7 @@ func newWorkloadRunCommand(app *app) *cobra.Command {
 	config := workload.NewConfig()
 	schedule := workload.Schedule{Duration: time.Minute, OnProgress: app.printWorkloadProgress}
 	valueBytes := sizeFlag(config.ValueBytes)
+	var shardCount int
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Write messages, read history and purge, then report speed and correctness",
@@ -44,7 +47,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.ValueBytes = int(valueBytes)
-			if err := config.Validate(); err != nil {
+			if err := errors.Join(config.Validate(), validateShardCount(cmp.Or(shardCount, 1))); err != nil {
 				return newInputError("%w", err)
 			}
 			if schedule.Duration <= 0 {
@@ -53,6 +56,9 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 			database, err := app.openWorkloadDatabase(command.Context())
 			if err != nil {
 				return err
+			}
+			if err := app.splitForWorkload(command.Context(), config, shardCount); err != nil {
+				return fmt.Errorf("split the workload's keys into shards (--shards 1 skips this): %w", err)
 			}
 			report, err := workload.Run(command.Context(), database, config, schedule)
 			if report == nil {
@@ -70,6 +76,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	flags.Uint64Var(&config.Seed, "seed", config.Seed, "selects the sequence of calls")
 	addPopulationFlags(flags, &config)
 	flags.Var((*durationFlag)(&config.Retention), "retention", "expiry removes the rows older than this")
+	flags.IntVar(&shardCount, "shards", 0, "first split the workload's keys into this many shards (default: 10, if they are in one shard)")
 	flags.IntVar(&config.Concurrency, "concurrency", 0, "the most calls in flight (default: 2048, or 131072 with --rate)")
 	flags.Var(&valueBytes, "value-size", "the mean size of a message")
 	flags.Float64Var(&config.ReadsPerWrite, "reads-per-write", config.ReadsPerWrite, "the 50-row reads per message")
@@ -93,6 +100,28 @@ func (app *app) openWorkloadDatabase(ctx context.Context) (*workload.ClusterData
 		return nil, err
 	}
 	return workload.NewClusterDatabase(cluster, connection), nil
+}
+
+// splitForWorkload creates shardCount shards with equal traffic; zero selects the default.
+func (app *app) splitForWorkload(ctx context.Context, config workload.Config, shardCount int) error {
+	connection, err := app.connect()
+	if err != nil {
+		return err
+	}
+	if shardCount == 0 {
+		span := workload.GetSpan()
+		requestContext, cancel := app.newRequestContext(ctx)
+		defer cancel()
+		routes, err := pb.NewKeyValueClient(connection).GetRoutes(requestContext, &pb.GetRoutesRequest{Span: &pb.Span{Start: span.Start, End: span.End}})
+		if err != nil || len(routes.Routes) > 1 {
+			return err
+		}
+		shardCount = defaultWorkloadShardCount
+	}
+	if shardCount == 1 {
+		return nil
+	}
+	return app.waitForPreSplit(ctx, pb.NewFleetClient(connection), &pb.PreSplitRequest{Keys: workload.GetSplitKeys(config, shardCount)})
 }
 
 func getViolationError(check workload.Check) error {

@@ -1,0 +1,248 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+// The subdirectories of a data directory.
+const logDirectoryName, tableDirectoryName = "log", "tables"
+
+// fileOperation is a kind of change to a file system.
+type fileOperation uint32
+
+const (
+	operationCreate fileOperation = iota
+	operationWrite
+	operationSync
+	operationTruncate
+	operationRename
+	operationRemove
+	operationSyncDirectory
+)
+
+func (operation fileOperation) String() string {
+	return [...]string{"create", "write", "sync", "truncate", "rename", "remove", "sync_directory"}[operation]
+}
+
+// faultyFS applies a node's Faults to its file system.
+type faultyFS struct {
+	env.FS
+	faults        *Faults
+	dataDirectory string
+	// capacityMutex makes the check of the capacity and the write that it permits atomic.
+	capacityMutex sync.Mutex
+}
+
+// beginChange waits out the injected delays, and returns the injected error of an operation in directory.
+func (system *faultyFS) beginChange(operation fileOperation, directory string) error {
+	faults := system.faults
+	waitWhileSet(&faults.IsDiskStalled)
+	if faults.CrashCountdown.Load() > 0 && filepath.Base(directory) == tableDirectoryName && faults.CrashCountdown.Add(-1) == 0 {
+		faults.CrashOperation.Store(uint32(operation))
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+		select {}
+	}
+	if operation != operationSync && operation != operationSyncDirectory {
+		return nil
+	}
+	time.Sleep(time.Duration(faults.SyncDelay.Load()))
+	if faults.FailsSync.Load() {
+		return fmt.Errorf("injected failure of a sync in %s: %w", directory, syscall.EIO)
+	}
+	return nil
+}
+
+func (system *faultyFS) wrapFile(path string, open func(string) (env.File, error)) (env.File, error) {
+	file, err := open(path)
+	if err != nil {
+		return nil, err
+	}
+	file = limitedFile{file, system}
+	if system.faults.BuffersWrites.Load() {
+		file = &bufferedFile{File: file}
+	}
+	return faultyFile{file, system, filepath.Dir(path)}, nil
+}
+
+func (system *faultyFS) Create(path string) (env.File, error) {
+	if err := system.beginChange(operationCreate, filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return system.wrapFile(path, system.FS.Create)
+}
+
+func (system *faultyFS) Open(path string) (env.File, error) {
+	return system.wrapFile(path, system.FS.Open)
+}
+
+func (system *faultyFS) Remove(path string) error {
+	if err := system.beginChange(operationRemove, filepath.Dir(path)); err != nil {
+		return err
+	}
+	return system.FS.Remove(path)
+}
+
+func (system *faultyFS) Rename(oldPath, newPath string) error {
+	if err := system.beginChange(operationRename, filepath.Dir(newPath)); err != nil {
+		return err
+	}
+	return system.FS.Rename(oldPath, newPath)
+}
+
+func (system *faultyFS) SyncDirectory(directory string) error {
+	if err := system.beginChange(operationSyncDirectory, directory); err != nil {
+		return err
+	}
+	return system.FS.SyncDirectory(directory)
+}
+
+func (system *faultyFS) GetDiskUsage(directory string) (env.DiskUsage, error) {
+	capacityBytes := system.faults.CapacityBytes.Load()
+	if capacityBytes == 0 {
+		return system.FS.GetDiskUsage(directory)
+	}
+	availableBytes := max(0, capacityBytes-measureDirectory(system.dataDirectory))
+	return env.DiskUsage{TotalBytes: uint64(capacityBytes), AvailableBytes: uint64(availableBytes)}, nil
+}
+
+// measureDirectory returns the total size of the files under directory, skipping those that vanish.
+func measureDirectory(directory string) (byteCount int64) {
+	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			byteCount += info.Size()
+		}
+		return nil
+	})
+	return byteCount
+}
+
+type faultyFile struct {
+	env.File
+	system    *faultyFS
+	directory string
+}
+
+func (file faultyFile) WriteAt(data []byte, offset int64) (int, error) {
+	if err := file.system.beginChange(operationWrite, file.directory); err != nil {
+		return 0, err
+	}
+	return file.File.WriteAt(data, offset)
+}
+
+func (file faultyFile) Sync() error {
+	if err := file.system.beginChange(operationSync, file.directory); err != nil {
+		return err
+	}
+	return file.File.Sync()
+}
+
+func (file faultyFile) Truncate(size int64) error {
+	if err := file.system.beginChange(operationTruncate, file.directory); err != nil {
+		return err
+	}
+	return file.File.Truncate(size)
+}
+
+// limitedFile refuses a write that would grow the data directory beyond Faults.CapacityBytes.
+type limitedFile struct {
+	env.File
+	system *faultyFS
+}
+
+func (file limitedFile) WriteAt(data []byte, offset int64) (int, error) {
+	system := file.system
+	if capacityBytes := system.faults.CapacityBytes.Load(); capacityBytes > 0 {
+		system.capacityMutex.Lock()
+		defer system.capacityMutex.Unlock()
+		size, err := file.GetSize()
+		if err != nil {
+			return 0, err
+		}
+		if growth := offset + int64(len(data)) - size; growth > 0 && measureDirectory(system.dataDirectory)+growth > capacityBytes {
+			return 0, fmt.Errorf("injected capacity of %d bytes: %w", capacityBytes, syscall.ENOSPC)
+		}
+	}
+	return file.File.WriteAt(data, offset)
+}
+
+// bufferedFile holds its writes in memory until it is synced, truncated or closed.
+type bufferedFile struct {
+	env.File
+	mutex   sync.RWMutex
+	pending []pendingWrite
+}
+
+type pendingWrite struct {
+	offset int64
+	data   []byte
+}
+
+func (file *bufferedFile) WriteAt(data []byte, offset int64) (int, error) {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	file.pending = append(file.pending, pendingWrite{offset, slices.Clone(data)})
+	return len(data), nil
+}
+
+func (file *bufferedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	file.mutex.RLock()
+	defer file.mutex.RUnlock()
+	byteCount, err := file.File.ReadAt(buffer, offset)
+	if len(file.pending) == 0 || (err != nil && !errors.Is(err, io.EOF)) {
+		return byteCount, err
+	}
+	clear(buffer[byteCount:])
+	for _, write := range file.pending {
+		start, end := max(write.offset, offset), min(write.offset+int64(len(write.data)), offset+int64(len(buffer)))
+		if start < end {
+			copy(buffer[start-offset:end-offset], write.data[start-write.offset:])
+		}
+		byteCount = max(byteCount, int(end-offset))
+	}
+	if byteCount < len(buffer) {
+		return byteCount, io.EOF
+	}
+	return byteCount, nil
+}
+
+func (file *bufferedFile) GetSize() (int64, error) {
+	file.mutex.RLock()
+	defer file.mutex.RUnlock()
+	size, err := file.File.GetSize()
+	for _, write := range file.pending {
+		size = max(size, write.offset+int64(len(write.data)))
+	}
+	return size, err
+}
+
+func (file *bufferedFile) flushWrites() error {
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	for len(file.pending) > 0 {
+		if _, err := file.File.WriteAt(file.pending[0].data, file.pending[0].offset); err != nil {
+			return err
+		}
+		file.pending = file.pending[1:]
+	}
+	file.pending = nil
+	return nil
+}
+
+func (file *bufferedFile) Sync() error { return errors.Join(file.flushWrites(), file.File.Sync()) }
+
+func (file *bufferedFile) Truncate(size int64) error {
+	return errors.Join(file.flushWrites(), file.File.Truncate(size))
+}
+
+func (file *bufferedFile) Close() error { return errors.Join(file.flushWrites(), file.File.Close()) }

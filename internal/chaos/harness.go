@@ -1,0 +1,286 @@
+package chaos
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/workload"
+)
+
+const (
+	recoveryTimeout = 2 * time.Minute
+	verifyTimeout   = 10 * time.Minute
+	// disableBalancing is the setting that keeps shards and leaderships where a scenario expects them.
+	disableBalancing = "--disable-balancing=true"
+)
+
+// Harness is one run of a scenario. It has at most one cluster at a time.
+type Harness struct {
+	Options
+	// Context ends with the run.
+	Context context.Context
+	Random  *rand.Rand
+
+	// StartCluster sets these three.
+	Cluster *local.Cluster
+	Client  *client.Client
+	// Connection reaches some node that is up, for the administration services.
+	Connection grpc.ClientConnInterface
+	// Runner is set by StartLoad. The calls that it sends are checked.
+	Runner *workload.Runner
+
+	directory     string
+	startTime     time.Time
+	clusterCount  int
+	buffersWrites bool
+
+	// mutex guards the fields below, and Progress.
+	mutex       sync.Mutex
+	result      *Result
+	faults      map[*local.Node]*Faults
+	connections map[*local.Node]*grpc.ClientConn
+	// downNodes were killed or paused on purpose, or are expected to exit.
+	downNodes    map[*local.Node]bool
+	retiredNodes []*local.Node
+}
+
+// ClusterConfig describes a cluster and its load. Start from NewClusterConfig.
+type ClusterConfig struct {
+	NodeCount, ZoneCount int
+	// SplitKeys replace the boundaries that divide the workload into ShardCount shards.
+	SplitKeys       [][]byte
+	ShardCount      int
+	NodeMemoryBytes int64
+	// Settings are flags of "tidemark start", such as "--history=30s".
+	Settings []string
+	// LosesUnsyncedWrites makes each kill a power failure for the contents of files.
+	LosesUnsyncedWrites bool
+	// ConfigureProcess, if set, may change a node's command line before each start.
+	ConfigureProcess func(*local.Node, *local.Process)
+	// ClientTimeout limits each call, with its retries.
+	ClientTimeout time.Duration
+	Load          workload.Config
+}
+
+// NewClusterConfig returns five nodes under a messaging load with conditional edits, ten times
+// the usual range deletes, and write buffers small enough to be flushed often.
+func (harness *Harness) NewClusterConfig() ClusterConfig {
+	load := workload.NewConfig()
+	load.Seed, load.TenantCount = harness.Seed, selectSize(harness, 1000, 50)
+	load.Rate = cmp.Or(harness.Rate, selectSize(harness, 20_000.0, 1000))
+	load.Retention, load.RowsPerRangeDelete = 20*time.Second, selectSize(harness, 500, 50)
+	load.HasConditionalEdits, load.CrossShardShare = true, 0.05
+	load.AuditHistory, load.AuditInterval = 20*time.Second, selectSize(harness, 10*time.Millisecond, 50*time.Millisecond)
+	return ClusterConfig{
+		NodeCount: local.DefaultNodeCount, ShardCount: selectSize(harness, 10, 4), NodeMemoryBytes: 256 << 20,
+		ClientTimeout: selectSize(harness, client.DefaultTimeout, recoveryTimeout), Load: load,
+	}
+}
+
+// StartCluster starts a cluster and connects to it, after finishing the previous one.
+func (harness *Harness) StartCluster(config ClusterConfig) {
+	harness.FinishCluster()
+	harness.clusterCount++
+	harness.buffersWrites = config.LosesUnsyncedWrites
+	harness.faults, harness.connections, harness.downNodes = map[*local.Node]*Faults{}, map[*local.Node]*grpc.ClientConn{}, map[*local.Node]bool{}
+	if config.SplitKeys == nil {
+		config.SplitKeys = workload.GetSplitKeys(config.Load, config.ShardCount)
+	}
+	harness.PrintProgress("starting %d nodes with %d shards", config.NodeCount, len(config.SplitKeys)+1)
+	ctx, cancel := context.WithTimeout(harness.Context, recoveryTimeout+time.Duration(config.NodeCount)*time.Second)
+	defer cancel()
+	var err error
+	harness.Cluster, err = local.Start(ctx, local.Options{
+		Directory: harness.getClusterDirectory(),
+		NodeCount: config.NodeCount, ZoneCount: config.ZoneCount, SplitKeys: config.SplitKeys,
+		MemoryBytes: int64(config.NodeCount) * config.NodeMemoryBytes, Settings: config.Settings,
+		ConfigureProcess: func(node *local.Node, process *local.Process) {
+			harness.GetFaults(node)
+			process.Environment = append(process.Environment, dataDirectoryVariable+"="+node.DataDirectory)
+			if config.ConfigureProcess != nil {
+				config.ConfigureProcess(node, process)
+			}
+		},
+	})
+	harness.RequireNoError(err, "start the cluster")
+	harness.Connection = anyNodeConnection{harness}
+	endpoints := harness.Cluster.GetEndpoints()
+	harness.Client, err = client.Dial(ctx, client.Options{Endpoints: endpoints[:min(len(endpoints), local.DefaultNodeCount)], Timeout: config.ClientTimeout})
+	harness.RequireNoError(err, "connect to the cluster")
+	harness.WaitUntilHealthy()
+}
+
+func (harness *Harness) getClusterDirectory() string {
+	return filepath.Join(harness.directory, fmt.Sprintf("cluster-%d", harness.clusterCount))
+}
+
+// StartLoad starts checked load, after finishing the check of any earlier load.
+func (harness *Harness) StartLoad(load workload.Config) {
+	harness.FinishLoad()
+	var err error
+	harness.Runner, err = workload.NewRunner(harness.Context, workload.NewClusterDatabase(harness.Client, harness.Connection), load)
+	harness.RequireNoError(err, "start the load")
+	harness.Runner.StartLoad()
+}
+
+// StartClusterWithLoad starts a cluster and its load, and lets them run for a moment.
+func (harness *Harness) StartClusterWithLoad(config ClusterConfig) {
+	harness.StartCluster(config)
+	harness.StartLoad(config.Load)
+	harness.Sleep(selectSize(harness, 3*time.Second, 500*time.Millisecond))
+}
+
+// MeasureLoad returns the results of the calls that end within duration.
+func (harness *Harness) MeasureLoad(duration time.Duration) workload.Measurement {
+	window := harness.Runner.StartWindow()
+	harness.Sleep(duration)
+	return window.Stop()
+}
+
+// ExpectNoErrors fails the run if a call in measurement failed.
+func (harness *Harness) ExpectNoErrors(measurement workload.Measurement) {
+	if measurement.ErrorCount > 0 {
+		harness.ReportFailure("%d calls failed; the last error is: %s", measurement.ErrorCount, measurement.LastError)
+	}
+}
+
+// VerifyRows passes every replica's rows at timestamp, or at the latest state if that is zero, to the checker.
+func (harness *Harness) VerifyRows(timestamp client.Timestamp) (rowCount int) {
+	rowCount, err := harness.Runner.VerifyRows(harness.Context, workload.VerifyOptions{Timestamp: timestamp, ReadsEveryReplica: true})
+	harness.RequireNoError(err, "read the rows back")
+	return rowCount
+}
+
+// FinishLoad stops the load, reads its rows back from every replica and returns the checker's report.
+func (harness *Harness) FinishLoad() workload.Check {
+	if harness.Runner == nil {
+		return workload.Check{}
+	}
+	harness.Runner.StopLoad()
+	harness.VerifyRows(0)
+	check := harness.closeRunner()
+	harness.ExpectAtLeast("checked_write_count", float64(check.WriteCount), 1)
+	harness.ExpectAtLeast("checked_read_row_count", float64(check.ReadRowCount), 1)
+	harness.RecordMetric("checked_range_delete_count", float64(check.RangeDeleteCount))
+	return check
+}
+
+func (harness *Harness) closeRunner() workload.Check {
+	check := harness.Runner.Close()
+	harness.Runner = nil
+	harness.result.ViolationCount += check.ViolationCount
+	for _, violation := range check.Violations {
+		harness.ReportFailure("%v", violation)
+	}
+	return check
+}
+
+// RestoreCluster ends every fault, starts the nodes that are down and waits until all shards are healthy.
+func (harness *Harness) RestoreCluster() {
+	harness.reportUnexpectedExits()
+	var downNodes []*local.Node
+	for _, node := range harness.ListOtherNodes() {
+		harness.GetFaults(node).Clear()
+		harness.RequireNoError(node.SendSignal(syscall.SIGCONT), "resume a node")
+		if harness.isDown(node) || node.GetExitError() != nil {
+			downNodes = append(downNodes, node)
+		}
+	}
+	harness.RestartNodes(downNodes...)
+	harness.WaitUntilHealthy()
+}
+
+// FinishCluster restores the cluster, checks its rows, compares its replicas and stops it.
+func (harness *Harness) FinishCluster() {
+	if harness.Cluster == nil {
+		return
+	}
+	harness.PrintProgress("ending all faults and comparing the replicas")
+	harness.RestoreCluster()
+	harness.FinishLoad()
+	harness.ComputeDigest(0)
+	harness.closeCluster()
+	if len(harness.result.Failures) == 0 {
+		harness.RequireNoError(os.RemoveAll(harness.getClusterDirectory()), "remove the cluster's directory")
+	}
+}
+
+// ComputeDigest fails the run unless the replicas of each shard agree at timestamp, or at the
+// latest state if that is zero. It returns the shards' hashes, which a split changes, and their row count.
+func (harness *Harness) ComputeDigest(timestamp client.Timestamp) (digest string, rowCount uint64) {
+	ctx, cancel := context.WithTimeout(harness.Context, verifyTimeout)
+	defer cancel()
+	stream, err := pb.NewAdminClient(harness.Connection).Verify(ctx, &pb.VerifyRequest{ReadTimestamp: uint64(timestamp)})
+	harness.RequireNoError(err, "compare the replicas")
+	var hashes []string
+	for {
+		shard, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			slices.Sort(hashes)
+			return strings.Join(hashes, " "), rowCount
+		}
+		harness.RequireNoError(err, "compare the replicas")
+		first := shard.Replicas[0]
+		hashes, rowCount = append(hashes, fmt.Sprintf("%d:%x", shard.ShardId, first.Hash)), rowCount+first.RowCount
+		for _, replica := range shard.Replicas {
+			if replica.Error != nil || !bytes.Equal(replica.Hash, first.Hash) {
+				harness.ReportFailure("the replicas of shard %d differ or could not be read: %v", shard.ShardId, shard)
+				break
+			}
+		}
+	}
+}
+
+func (harness *Harness) reportUnexpectedExits() {
+	for _, node := range harness.Cluster.Nodes {
+		if err := node.GetExitError(); err != nil && !harness.isDown(node) {
+			harness.ReportFailure("%v", err)
+			harness.ExpectExit(node)
+		}
+	}
+}
+
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*$`)
+
+// closeCluster ends the load and the processes, and fails the run if a node has crashed.
+func (harness *Harness) closeCluster() {
+	if harness.Runner != nil {
+		harness.closeRunner()
+	}
+	if harness.Client != nil {
+		_ = harness.Client.Close()
+	}
+	for _, connection := range harness.connections {
+		_ = connection.Close()
+	}
+	cluster := harness.Cluster
+	if cluster == nil {
+		return
+	}
+	harness.reportUnexpectedExits()
+	harness.Cluster, harness.Client = nil, nil
+	harness.RequireNoError(errors.Join(cluster.Kill(), cluster.RemoveWitnesses()), "kill the nodes")
+	for _, node := range cluster.Nodes {
+		if content, err := os.ReadFile(node.LogPath); err == nil && crashPattern.Match(content) {
+			harness.ReportFailure("%s has the line %q", node.LogPath, crashPattern.Find(content))
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/workload"
+)
+
+func TestWorkloadRunReportsAndChecks(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{})
+	runner := newCommandRunner(t, cluster)
+	arguments := []string{"workload", "run", "--rate=500", "--duration=2s", "--tenants=20", "--rows-per-range-delete=50"}
+	report := runJSON[map[string]any](runner, append(arguments, "--shards=3")...)
+	for _, field := range []string{"rows_per_second", "rows_per_core_second", "write_p99_ms", "read_p99_ms", "longest_write_ms"} {
+		require.Positive(t, report[field], field)
+	}
+	require.Equal(t, 0.0, report["violation_count"])
+	require.Positive(t, report["check"].(map[string]any)["read_row_count"])
+
+	// Range deletes that the generator does not know of look like lost rows.
+	other, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints()})
+	require.NoError(t, err)
+	defer other.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go func() {
+		for ctx.Err() == nil {
+			_, _ = other.DeleteRange(ctx, workload.GetSpan())
+		}
+	}()
+	require.Contains(t, runner.requireExit(exitCheckFailed, arguments...).stdout, "lost_row")
+}
+
+func TestWorkloadRefusesBadFlags(t *testing.T) {
+	runner := commandRunner{t: t}
+	for flag, expected := range map[string]string{
+		"--profile=chat":      `profile is "chat"`,
+		"--rate=-1":           "rate is -1",
+		"--tenants=0":         "tenant count is 0",
+		"--duration=0s":       "--duration is 0",
+		"--value-size=5MiB":   "value size is 5242880",
+		"--generator-index=1": "generator index is 1",
+		"--shards=-2":         "--shards is -2",
+	} {
+		require.Contains(t, runner.requireExit(exitInvalidInput, "workload", "run", flag).stderr, expected)
+	}
+	require.Len(t, strings.Fields(runner.requireExit(exitSuccess, "workload", "split-keys", "--shards=4", "--tenants=100").stdout), 3)
+}
+
+func TestDemoPassesAndLeavesNothing(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("TMPDIR", directory)
+	var stdout, stderr bytes.Buffer
+	require.Equal(t, exitSuccess, Run([]string{"demo", "--step-duration=200ms"}, nil, &stdout, &stderr), stderr.String())
+	require.Contains(t, stdout.String(), "PASSED")
+	require.Contains(t, stderr.String(), "spans 2 shards")
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
