@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env/memfs"
+)
+
+// maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
+const maxDamagedCount = 2
+
+// interceptOperation calls onMatch in a random later file operation of target, which then fails
+// with EIO. Half of the time it counts only the operations on tables, which are rarer.
+func interceptOperation(target *machine, includesReads bool, onMatch func()) {
+	cluster, disk := target.cluster, target.disk
+	remainingCount, skipsLog := cluster.random.IntN(20), cluster.random.IntN(2) == 0
+	// crashEvent is the event in which the process died. Its task runs on, but must change nothing.
+	var crashEvent uint64
+	disk.SetInjector(func(operation memfs.Operation, path string) error {
+		if crashEvent == cluster.world.GetEventCount() {
+			return syscall.EIO
+		}
+		if !cluster.isFaultPhase() || !includesReads && !operation.IsMutation() || skipsLog && strings.HasPrefix(path, dataDirectory+"/log") {
+			return nil
+		}
+		if remainingCount--; remainingCount != -1 {
+			return nil
+		}
+		cluster.printEvent("%s of %s fails on node %d", operation, path, target.id)
+		if onMatch(); target.process == nil {
+			crashEvent = cluster.world.GetEventCount()
+		}
+		return syscall.EIO
+	})
+}
+
+// injectCrashInIO stops the process in the middle of a task, or of the recovery that follows a kill.
+func injectCrashInIO(target *machine, duration time.Duration) {
+	if target.cluster.random.IntN(4) == 0 {
+		target.stopRandomly(time.Millisecond)
+	}
+	interceptOperation(target, false, func() {
+		target.cluster.counts["crashes within a file operation"]++
+		target.stopRandomly(duration)
+	})
+}
+
+func injectIOError(target *machine, _ time.Duration) { interceptOperation(target, true, func() {}) }
+
+// injectFullDisk leaves less free space than the reserve, or none.
+func injectFullDisk(target *machine, duration time.Duration) {
+	disk := target.disk
+	usage, _ := disk.GetDiskUsage(dataDirectory) // It cannot fail.
+	usedBytes := int64(usage.TotalBytes - usage.AvailableBytes)
+	disk.SetCapacity(usedBytes + usedBytes*drawElement[int64](target.cluster.random, 0, 10)/100)
+	target.cluster.scheduleEnd(duration, func() { disk.SetCapacity(memfs.DefaultCapacityBytes) })
+}
+
+// drawDamageTarget returns a running machine whose disk the fault model permits to damage, or nil.
+func (cluster *cluster) drawDamageTarget(preferred *machine) *machine {
+	if len(cluster.damaged) < maxDamagedCount || cluster.damaged[preferred] {
+		cluster.damaged[preferred] = true
+		return preferred
+	}
+	for _, machine := range cluster.listRunning() {
+		if cluster.damaged[machine] {
+			return machine
+		}
+	}
+	return nil
+}
+
+func injectCorruption(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	if target = cluster.drawDamageTarget(target); target == nil {
+		return
+	}
+	name := drawElement(cluster.random, target.disk.ListFiles()...)
+	offset := cluster.random.Int64N(int64(len(target.disk.ReadFile(name))) + 1)
+	cluster.printEvent("%s of node %d is corrupted at offset %d", name, target.id, offset)
+	target.isCorrupt = target.disk.Corrupt(name, offset) || target.isCorrupt
+	if cluster.random.IntN(2) == 0 {
+		target.stopRandomly(duration)
+	}
+}
+
+// injectOldDisk copies the disk now, and restores that copy, or an earlier one, after duration.
+func injectOldDisk(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	if target = cluster.drawDamageTarget(target); target == nil {
+		return
+	}
+	if target.backup == nil || cluster.random.IntN(2) == 0 {
+		target.backup = target.disk.Clone()
+		target.backup.SetCapacity(memfs.DefaultCapacityBytes)
+	}
+	backup := target.backup
+	cluster.world.Schedule(duration, func() {
+		if target.backup == backup && cluster.isFaultPhase() {
+			cluster.printEvent("node %d returns to an old copy of its disk", target.id)
+			cluster.counts["old disks restored"]++
+			target.stopRandomly(drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond))
+			target.disk, target.isRolledBack = backup.Clone(), true
+			// A rollback loses data only if the replicas that still have it are unreachable.
+			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)
+			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)
+		}
+	})
+}
+
+func injectEmptyDisk(target *machine, duration time.Duration) {
+	if target = target.cluster.drawDamageTarget(target); target != nil {
+		target.stopRandomly(duration)
+		target.replaceDisk()
+	}
+}

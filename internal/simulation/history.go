@@ -1,0 +1,179 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+)
+
+// history records the clients' calls for the checker.
+type history struct {
+	writes []*checker.Write
+	reads  []checker.Read
+	// acknowledged are the successful writes, in order of their responses.
+	acknowledged []*checker.Write
+	// timestamps are the commit, cutoff and read timestamps that clients have seen.
+	timestamps []uint64
+	// markers maps the unique start of each value to its hash.
+	markers     map[marker]checker.ValueHash
+	activeCount int
+}
+
+func newHistory() history { return history{markers: map[marker]checker.ValueHash{}} }
+
+func (history *history) export() checker.History {
+	exported := checker.History{Reads: history.reads}
+	for _, write := range history.writes {
+		exported.Writes = append(exported.Writes, *write)
+	}
+	return exported
+}
+
+func convertSpan(span *pb.Span) checker.Span {
+	return checker.Span{Start: string(span.Start), End: string(span.End)}
+}
+
+// cutoffSource says who chooses the cutoff of a range delete that has none.
+type cutoffSource uint8
+
+const (
+	// cutoffFromClient calls GetTimestamp first, as the Go client does.
+	cutoffFromClient cutoffSource = iota
+	// cutoffFromServer sends one attempt without a cutoff or a request ID, as a plain gRPC caller does.
+	cutoffFromServer
+)
+
+// runWrite makes and records one write call. done gets its error, or nil.
+func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done func(*pb.Error)) {
+	cluster, history := client.cluster, &client.cluster.history
+	record := &checker.Write{StartTime: cluster.getTime(), Cutoff: write.Cutoff, HasDefaultCutoff: len(write.RangeDeletes) > 0 && write.Cutoff == 0}
+	for _, mutation := range write.Mutations {
+		recorded := checker.Mutation{Key: string(mutation.Key), IsDelete: mutation.Delete}
+		if !mutation.Delete {
+			recorded.Value = checker.HashValue(mutation.Value)
+			history.markers[marker(mutation.Value)] = recorded.Value
+		}
+		record.Mutations = append(record.Mutations, recorded)
+	}
+	for _, span := range write.RangeDeletes {
+		record.RangeDeletes = append(record.RangeDeletes, convertSpan(span))
+	}
+	if precondition := write.Precondition; precondition != nil {
+		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
+	}
+	history.writes = append(history.writes, record)
+	history.activeCount++
+	finish := func(response *pb.Response) {
+		cluster.recordOutcome(record, response)
+		done(response.Error)
+	}
+	deadline := cluster.getTime() + client.timeout
+	switch {
+	case source == cutoffFromServer:
+		client.startCall(&pb.Request{Write: write}, deadline, finish)
+	case record.HasDefaultCutoff:
+		client.startCall(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: write.RangeDeletes}}, deadline, func(response *pb.Response) {
+			if response.Error != nil {
+				finish(response)
+				return
+			}
+			write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
+			client.sendWrite(write, deadline, finish)
+		})
+	default:
+		client.sendWrite(write, deadline, finish)
+	}
+}
+
+func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Response) {
+	history := &cluster.history
+	history.activeCount--
+	record.EndTime = cluster.getTime()
+	switch code := response.Error.GetCode(); {
+	case response.Error == nil:
+		record.Outcome, record.Commit = checker.OutcomeAcknowledged, response.Write.CommitTimestamp
+		if record.Cutoff != 0 && record.Cutoff != response.Write.Cutoff {
+			cluster.reportFailure("a range delete with cutoff %d was acknowledged with cutoff %d", record.Cutoff, response.Write.Cutoff)
+		}
+		record.Cutoff = response.Write.Cutoff
+		history.acknowledged = append(history.acknowledged, record)
+		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
+	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
+		record.Outcome = checker.OutcomeNotApplied
+	}
+	cluster.countOutcome("write", response.Error)
+	if cluster.log != nil {
+		cluster.printEvent("write %+v, precondition %v: %v", *record, record.Precondition, response.Error)
+	}
+}
+
+func (cluster *cluster) countOutcome(operation string, failure *pb.Error) {
+	outcome := "succeeded"
+	if failure != nil {
+		outcome = strings.TrimPrefix(failure.Code.String(), "ERROR_CODE_")
+	}
+	cluster.counts[operation+": "+outcome]++
+}
+
+func convertRow(row *pb.Row) checker.Row {
+	return checker.Row{Key: string(row.Key), Value: checker.HashValue(row.Value), Timestamp: row.Timestamp}
+}
+
+// runRead makes and records one get, or every page of one scan. done gets the first error, or nil.
+func (client *client) runRead(request *pb.Request, done func(*pb.Error)) {
+	cluster, history := client.cluster, &client.cluster.history
+	record := checker.Read{StartTime: cluster.getTime()}
+	if get, scan := request.Get, request.Scan; get != nil {
+		record.Span, record.Timestamp, record.Replica = checker.NewKeySpan(string(get.Key)), get.ReadTimestamp, get.ReplicaNodeId
+	} else {
+		record.Span, record.Timestamp, record.Replica = convertSpan(scan.Span), scan.ReadTimestamp, scan.ReplicaNodeId
+		record.IsReverse = scan.Reverse
+	}
+	record.IsLatest = record.Timestamp == 0
+	history.activeCount++
+	deadline := cluster.getTime() + client.timeout
+	var handlePage func(*pb.Response)
+	handlePage = func(response *pb.Response) {
+		if response.Error == nil {
+			if err := addPage(&record, response); err != nil {
+				cluster.reportFailure("read of %v: %v", record.Span, err)
+			}
+			if remaining := response.Scan.GetRemainingSpan(); remaining != nil {
+				request.Scan.Span, request.Scan.ReadTimestamp = remaining, record.Timestamp
+				client.startCall(request, deadline, handlePage)
+				return
+			}
+			record.EndTime = cluster.getTime()
+			history.reads, history.timestamps = append(history.reads, record), append(history.timestamps, record.Timestamp)
+		}
+		history.activeCount--
+		cluster.countOutcome("read", response.Error)
+		if cluster.log != nil {
+			cluster.printEvent("read %+v: %v", record, response.Error)
+		}
+		done(response.Error)
+	}
+	client.startCall(request, deadline, handlePage)
+}
+
+func addPage(record *checker.Read, response *pb.Response) error {
+	page := &pb.ScanResponse{}
+	if err := page.UnmarshalVT(response.Scan.GetEncodedRows()); err != nil {
+		return err
+	}
+	if row := response.Get.GetRow(); row != nil {
+		page.Rows = append(page.Rows, row)
+	}
+	for _, row := range page.Rows {
+		record.Rows = append(record.Rows, convertRow(row))
+	}
+	actual := cmp.Or(response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
+	if record.Timestamp != 0 && actual != record.Timestamp {
+		return fmt.Errorf("expected read timestamp %d, actual %d", record.Timestamp, actual)
+	}
+	record.Timestamp = actual
+	return nil
+}

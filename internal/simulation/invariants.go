@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// inspectionInterval is the period of the erasure check.
+const inspectionInterval = 250 * time.Millisecond
+
+// shardNumber is a term or a generation of one shard.
+type shardNumber struct {
+	shard  uint64
+	number uint64
+}
+
+// observations hold what the nodes have reported about themselves, to find a broken invariant
+// even if no client happens to see its effect.
+type observations struct {
+	leaders     map[shardNumber]identity.NodeID
+	descriptors map[shardNumber]*pb.ShardDescriptor
+	// erasedThrough is the highest watermark that the directory has reported.
+	erasedThrough hlc.Timestamp
+}
+
+func newObservations() observations {
+	return observations{leaders: map[shardNumber]identity.NodeID{}, descriptors: map[shardNumber]*pb.ShardDescriptor{}}
+}
+
+// observeNode checks that a term has one leader, and a generation one descriptor.
+func (cluster *cluster) observeNode(observed *machine) {
+	id, process := observed.id, observed.process
+	observed.node.Store.Subscribe(store.Observer{OnRoute: func(route *pb.Route) {
+		if !process.IsAlive() {
+			return
+		}
+		generation, term := shardNumber{route.Shard.Id, route.Shard.Generation}, shardNumber{route.Shard.Id, route.Term}
+		if first := cluster.observed.descriptors[generation]; first == nil {
+			cluster.printEvent("descriptor on node %d: %v", id, route.Shard)
+			cluster.observed.descriptors[generation] = route.Shard
+			cluster.injectFaultSoon(observed, 0.2)
+		} else if first.String() != route.Shard.String() {
+			cluster.reportFailure("one generation has two descriptors: %v and %v", first, route.Shard)
+		}
+		if identity.NodeID(route.LeaderNodeId) != id {
+			return
+		}
+		if first := cluster.observed.leaders[term]; first == 0 {
+			cluster.observed.leaders[term] = id
+			cluster.injectFaultSoon(observed, 0.1)
+		} else if first != id {
+			cluster.reportFailure("term %d of shard %d has two leaders: nodes %d and %d", route.Term, route.Shard.Id, first, id)
+		}
+	}})
+}
+
+func (cluster *cluster) scheduleInspection() {
+	cluster.world.Schedule(inspectionInterval, func() {
+		previous := cluster.observed.erasedThrough
+		for _, machine := range cluster.listRunning() {
+			cluster.observed.erasedThrough = max(cluster.observed.erasedThrough, machine.node.Directory.GetErasedThrough())
+		}
+		if cluster.observed.erasedThrough > previous {
+			cluster.checkErasure(uint64(cluster.observed.erasedThrough))
+		}
+		cluster.scheduleInspection()
+	})
+}
+
+// listDeadValues returns the values that acknowledged writes have deleted or overwritten at watermark.
+func (history *history) listDeadValues(watermark uint64) map[checker.ValueHash]bool {
+	// deadThrough has, for each key, the highest timestamp of a version that is dead.
+	deadThrough := map[string]uint64{}
+	writes := slices.DeleteFunc(slices.Clone(history.acknowledged), func(write *checker.Write) bool { return write.Commit > watermark })
+	for _, write := range writes {
+		for _, mutation := range write.Mutations {
+			deadThrough[mutation.Key] = max(deadThrough[mutation.Key], write.Commit-1)
+		}
+	}
+	for _, write := range writes {
+		for _, span := range write.RangeDeletes {
+			for key, timestamp := range deadThrough {
+				if span.Start <= key && (span.End == "" || key < span.End) {
+					deadThrough[key] = max(timestamp, write.Cutoff)
+				}
+			}
+		}
+	}
+	isDead := map[checker.ValueHash]bool{}
+	for _, write := range writes {
+		for _, mutation := range write.Mutations {
+			if !mutation.IsDelete && write.Commit <= deadThrough[mutation.Key] {
+				isDead[mutation.Value] = true
+			}
+		}
+	}
+	return isDead
+}
+
+// checkErasure searches every file for the values that the directory reports as erased. A disk
+// that was restored from a copy is exempt: the copy was outside the cluster.
+func (cluster *cluster) checkErasure(watermark uint64) {
+	isDead := cluster.history.listDeadValues(watermark)
+	if len(isDead) == 0 {
+		return
+	}
+	cluster.counts["checked: erased values"] += uint64(len(isDead))
+	for _, machine := range cluster.machines {
+		if machine.isRolledBack {
+			continue
+		}
+		for _, name := range machine.disk.ListFiles() {
+			data := machine.disk.ReadFile(name)
+			for offset := bytes.IndexByte(data, markerPrefix); offset >= 0 && offset+len(marker{}) <= len(data); offset = bytes.IndexByte(data, markerPrefix) {
+				if value := cluster.history.markers[marker(data[offset:])]; isDead[value] {
+					cluster.reportFailure("erasure: %s on node %d holds value %d, which is reported erased at %d", name, machine.id, value, watermark)
+				}
+				data = data[offset+1:]
+			}
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	clientCount = 4
+	// maxActiveCount bounds the calls that accumulate during an outage.
+	maxActiveCount = 24
+	// markerPrefix is the first byte of every value.
+	markerPrefix = 0xf7
+)
+
+// marker is the random start of a value, by which it is found in files.
+type marker [9]byte
+
+func (cluster *cluster) startLoad() {
+	for index := range clientCount {
+		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 4*time.Second)))
+	}
+	cluster.scheduleCalls()
+}
+
+// scheduleCalls issues calls in bursts, so that they race with each other.
+func (cluster *cluster) scheduleCalls() {
+	burstSize := drawElement(cluster.random, 1, 1, 2, 6)
+	cluster.world.Schedule(drawInterval(cluster.random, cluster.callInterval*time.Duration(burstSize)), func() {
+		if cluster.getTime() < cluster.loadDuration {
+			for range burstSize {
+				cluster.world.Schedule(drawDuration(cluster.random, time.Microsecond, 5*time.Millisecond), cluster.startRandomCall)
+			}
+			cluster.scheduleCalls()
+		}
+	})
+}
+
+func (cluster *cluster) startRandomCall() {
+	if cluster.history.activeCount >= maxActiveCount {
+		return
+	}
+	client := drawElement(cluster.random, cluster.clients...)
+	if cluster.random.IntN(5) < 2 {
+		client.runRead(cluster.drawRead(), func(*pb.Error) {})
+		return
+	}
+	source, write := cutoffFromClient, cluster.drawWrite()
+	if cluster.random.IntN(8) == 0 {
+		source = cutoffFromServer
+	}
+	client.runWrite(write, source, func(failure *pb.Error) {
+		// A call right after an acknowledgement tests the guarantees that follow from it.
+		if failure == nil && len(write.Mutations) > 0 && cluster.getTime() < cluster.loadDuration {
+			cluster.followWrite(drawElement(cluster.random, write.Mutations...).Key)
+		}
+	})
+}
+
+func (cluster *cluster) followWrite(key []byte) {
+	client := drawElement(cluster.random, cluster.clients...)
+	switch cluster.random.IntN(8) {
+	case 0:
+		client.runRead(&pb.Request{Get: &pb.GetRequest{Key: key}}, func(*pb.Error) {})
+	case 1:
+		client.runWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.FromKey(key))}}, cutoffFromClient, func(*pb.Error) {})
+	}
+}
+
+func (cluster *cluster) drawKey() []byte { return makeKey(cluster.random.IntN(cluster.keyCount)) }
+
+func (cluster *cluster) drawSpan() *pb.Span {
+	start := cluster.random.IntN(cluster.keyCount)
+	end := start + 1 + cluster.random.IntN(drawElement(cluster.random, 2, cluster.keyCount))
+	var span keyspan.Span
+	if start > 0 {
+		span.Start = makeKey(start)
+	}
+	if end < cluster.keyCount {
+		span.End = makeKey(end)
+	}
+	return pb.NewSpan(span)
+}
+
+// drawValue returns a unique value. The rare large ones are applied off the loop and span blocks.
+func (cluster *cluster) drawValue() []byte {
+	value := binary.LittleEndian.AppendUint64([]byte{markerPrefix}, cluster.random.Uint64())
+	paddingBytes := drawElement(cluster.random, 0, 30, 200)
+	if cluster.random.IntN(100) == 0 {
+		paddingBytes = drawElement(cluster.random, 5000, 5000, 5000, 70_000)
+	}
+	return append(value, make([]byte, paddingBytes)...)
+}
+
+// drawTimestamp returns a timestamp that a client has seen, a neighbour of one, or one near the present.
+func (cluster *cluster) drawTimestamp() uint64 {
+	seen := cluster.history.timestamps
+	if len(seen) == 0 || cluster.random.IntN(6) == 0 {
+		offset := drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond) * drawElement[time.Duration](cluster.random, -1, 1)
+		return uint64(hlc.FromTime(cluster.world.GetWallTime().Add(offset)))
+	}
+	recent := seen[max(len(seen)-drawElement(cluster.random, 2, 10, len(seen)), 0):]
+	return max(drawElement(cluster.random, recent...)+cluster.random.Uint64N(4)/2*drawElement(cluster.random, 1, ^uint64(0)), uint64(hlc.MinValidTimestamp))
+}
+
+// drawRecentPut returns the key and commit timestamp of a recently acknowledged put, or nil.
+func (cluster *cluster) drawRecentPut() (key []byte, commit uint64) {
+	acknowledged := cluster.history.acknowledged
+	if len(acknowledged) == 0 {
+		return nil, 0
+	}
+	write := drawElement(cluster.random, acknowledged[max(len(acknowledged)-4, 0):]...)
+	if index := slices.IndexFunc(write.Mutations, func(mutation checker.Mutation) bool { return !mutation.IsDelete }); index >= 0 {
+		return []byte(write.Mutations[index].Key), write.Commit
+	}
+	return nil, 0
+}
+
+func (cluster *cluster) drawWrite() *pb.WriteRequest {
+	random, write := cluster.random, &pb.WriteRequest{}
+	mutationCount := drawElement(random, 1, 1, 2, 4)
+	if random.IntN(6) == 0 {
+		mutationCount = drawElement(random, 0, 0, 1)
+		for range drawElement(random, 1, 1, 2) {
+			write.RangeDeletes = append(write.RangeDeletes, cluster.drawSpan())
+		}
+		if key, commit := cluster.drawRecentPut(); key != nil && random.IntN(3) == 0 {
+			// A deliberate tie, or the cutoff just below it.
+			write.RangeDeletes[0], write.Cutoff = pb.NewSpan(keyspan.Span{Start: key, End: makeKey(cluster.keyCount)}), commit-random.Uint64N(3)/2
+		} else if random.IntN(4) == 0 {
+			write.Cutoff = cluster.drawTimestamp()
+		}
+	}
+	for _, index := range random.Perm(cluster.keyCount)[:mutationCount] {
+		mutation := &pb.Mutation{Key: makeKey(index), Delete: random.IntN(7) == 0}
+		if !mutation.Delete {
+			mutation.Value = cluster.drawValue()
+		}
+		write.Mutations = append(write.Mutations, mutation)
+	}
+	if random.IntN(8) == 0 {
+		write.Precondition = &pb.Precondition{Key: cluster.drawKey(), IfAbsent: true}
+		if key, commit := cluster.drawRecentPut(); key != nil && random.IntN(3) > 0 {
+			write.Precondition = &pb.Precondition{Key: key, IfTimestamp: commit}
+		}
+	}
+	return write
+}
+
+func (cluster *cluster) drawRead() *pb.Request {
+	var timestamp uint64
+	var replica uint32
+	if cluster.random.IntN(2) == 0 {
+		timestamp = cluster.drawTimestamp()
+	}
+	if cluster.random.IntN(3) == 0 {
+		replica = uint32(drawElement(cluster.random, cluster.machines...).id)
+	}
+	if cluster.random.IntN(2) == 0 {
+		return &pb.Request{Get: &pb.GetRequest{Key: cluster.drawKey(), ReadTimestamp: timestamp, ReplicaNodeId: replica}}
+	}
+	return &pb.Request{Scan: &pb.ScanRequest{
+		Span: cluster.drawSpan(), ReadTimestamp: timestamp, ReplicaNodeId: replica,
+		Limit: drawElement[uint32](cluster.random, 0, 0, 3), Reverse: cluster.random.IntN(2) == 0,
+	}}
+}

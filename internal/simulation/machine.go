@@ -1,0 +1,261 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/raftlog"
+)
+
+const (
+	clusterID     = 0x51
+	dataDirectory = "data"
+	// restartDelay is how long a supervisor waits after a node stops by itself or fails to start.
+	restartDelay = 300 * time.Millisecond
+)
+
+// machine is a disk and the processes that run on it, one at a time.
+type machine struct {
+	cluster *cluster
+	index   int
+	// id is zero while the disk is empty and has not registered.
+	id   identity.NodeID
+	seed *directory.Seed
+	// isFounding is set until a founder has started once.
+	isFounding bool
+	disk       *memfs.FS
+	// diskCount is the number of disks that were replaced.
+	diskCount int
+	// backup is an earlier copy of the disk, or nil.
+	backup                  *memfs.FS
+	isCorrupt, isRolledBack bool
+	witness                 *raftlog.MemoryWitness
+	clockOffset             time.Duration
+
+	// process and node are nil while the machine is down.
+	process *simenv.Process
+	node    *node.Node
+	// onStop holds the callbacks of the requests in progress, whose connections break with the process.
+	onStop     []func()
+	startTimer env.Timer
+}
+
+func (cluster *cluster) startMachines() {
+	cluster.founding = &directory.Founding{ClusterId: clusterID}
+	for index := 1; index < cluster.shardCount; index++ {
+		cluster.founding.SplitKeys = append(cluster.founding.SplitKeys, makeKey(index*cluster.keyCount/cluster.shardCount))
+	}
+	for index := range cluster.machineCount {
+		added := &machine{cluster: cluster, index: index, disk: memfs.New(cluster.world.NewRandom()), witness: &raftlog.MemoryWitness{}}
+		added.resetClock()
+		if index < founderCount {
+			added.id, added.isFounding = identity.NodeID(index+1), true
+			cluster.founding.Founders = append(cluster.founding.Founders,
+				&directory.Founder{NodeId: uint32(added.id), Token: fmt.Sprint("founder ", index), Address: added.getAddress()})
+		}
+		cluster.machines = append(cluster.machines, added)
+		added.scheduleStart(drawDuration(cluster.random, time.Microsecond, 20*time.Millisecond))
+	}
+	cluster.world.SetConditions(cluster.getHealthyConditions())
+}
+
+func (cluster *cluster) getHealthyConditions() simenv.Conditions {
+	if cluster.isSlow {
+		return simenv.Conditions{Latency: simenv.Latency{Max: 5 * time.Millisecond, TailProbability: 0.01, TailMax: 60 * time.Millisecond}}
+	}
+	return simenv.DefaultConditions
+}
+
+// listRunning returns the machines that have a process, paused or not.
+func (cluster *cluster) listRunning() []*machine {
+	return slices.DeleteFunc(slices.Clone(cluster.machines), func(machine *machine) bool { return machine.node == nil })
+}
+
+// findMachine returns the machine whose disk has the identity id, or nil.
+func (cluster *cluster) findMachine(id identity.NodeID) *machine {
+	for _, machine := range cluster.machines {
+		if machine.id == id && id != 0 {
+			return machine
+		}
+	}
+	return nil
+}
+
+func (machine *machine) getAddress() string { return fmt.Sprintf("machine%d:7400", machine.index) }
+
+func (machine *machine) setClockOffset(offset time.Duration) {
+	machine.clockOffset = offset
+	if machine.process != nil {
+		machine.process.SetClockOffset(offset)
+	}
+}
+
+func (machine *machine) resetClock() {
+	machine.setClockOffset(time.Duration((2*machine.cluster.random.Float64() - 1) * float64(machine.cluster.clockSkew)))
+}
+
+// coarseClock rounds the wall time down to a multiple of resolution.
+type coarseClock struct {
+	env.Clock
+	resolution time.Duration
+}
+
+func (clock coarseClock) GetWallTime() time.Time {
+	nanoseconds := clock.Clock.GetWallTime().UnixNano()
+	return time.Unix(0, nanoseconds-nanoseconds%int64(clock.resolution))
+}
+
+func (machine *machine) scheduleStart(delay time.Duration) {
+	if machine.startTimer != nil {
+		machine.startTimer.Cancel()
+	}
+	machine.startTimer = machine.cluster.world.Schedule(delay, func() {
+		machine.startTimer = nil
+		if machine.id == 0 {
+			machine.register()
+		} else if machine.process == nil {
+			machine.start()
+		}
+	})
+}
+
+// register asks a running node for an identity, and repeats that until it has one.
+func (machine *machine) register() {
+	cluster, disk := machine.cluster, machine.disk
+	machine.scheduleStart(500 * time.Millisecond)
+	token := fmt.Sprintf("machine %d, disk %d", machine.index, machine.diskCount)
+	cluster.runOnAnyNode(func(peer *node.Node) {
+		peer.Directory.Register(token, machine.getAddress(), "", directory.CurrentVersion, func(registration *directory.Registration, failure *pb.Error) {
+			if failure == nil && machine.disk == disk && machine.id == 0 {
+				machine.id, machine.seed = identity.NodeID(registration.NodeId), registration.Seed
+				machine.scheduleStart(0)
+			}
+		})
+	})
+}
+
+// runOnAnyNode runs callback on the loop of a random running node, if there is one.
+func (cluster *cluster) runOnAnyNode(callback func(*node.Node)) {
+	if running := cluster.listRunning(); len(running) > 0 {
+		target := drawElement(cluster.random, running...).node
+		target.Loop.Post(func() { callback(target) })
+	}
+}
+
+func (machine *machine) start() {
+	cluster := machine.cluster
+	cluster.printEvent("node %d starts on machine %d", machine.id, machine.index)
+	process := cluster.world.StartProcess()
+	machine.process = process
+	process.SetClockOffset(machine.clockOffset)
+	if cluster.isSlow {
+		process.SetCycleLatency(simenv.Latency{Max: 2 * time.Millisecond})
+		for class := range env.TaskClassCount {
+			process.SetTaskLatency(class, simenv.Latency{Max: 10 * time.Millisecond, TailProbability: 0.03, TailMax: 150 * time.Millisecond})
+		}
+	}
+	clock := hlc.NewClock(coarseClock{process, cluster.clockResolution}, maxClockOffset)
+	config := node.Config{
+		Identity: node.Identity{ClusterID: clusterID, NodeID: machine.id}, Seed: machine.seed,
+		Address: machine.getAddress(), DataDirectory: dataDirectory, Budgets: &cluster.budgets,
+		History: cluster.historyDuration, ErasureDeadline: cluster.erasureDeadline,
+		Tuning: directory.Tuning{RepairDelay: cluster.repairDelay, DisableBalancing: !cluster.isBalancing},
+		Loop:   process, Executor: process, FS: machine.disk, Clock: clock,
+		Transport: process.NewTransport(machine.id, machine.getAddress(), clock),
+		Witness:   machine.witness, Random: cluster.world.NewRandom(), Logger: cluster.newLogger(machine.id),
+		OnFailure: func(err error) {
+			if machine.process == process {
+				machine.handleFatalError(err)
+			}
+		},
+	}
+	if machine.isFounding {
+		config.Founding = cluster.founding
+	}
+	started, err := node.Start(config)
+	switch {
+	case machine.process != process:
+	case err != nil:
+		machine.handleFatalError(err)
+		// An operator replaces a disk from which the node cannot start.
+		if machine.isCorrupt && !isInjected(err) {
+			cluster.counts["corruption prevented a start"]++
+			machine.replaceDisk()
+		}
+	default:
+		machine.node, machine.isFounding = started, false
+		cluster.observeNode(machine)
+	}
+}
+
+// isInjected matches the text, because an error that repeats an earlier failure does not wrap it.
+func isInjected(err error) bool {
+	return strings.Contains(err.Error(), syscall.EIO.Error()) || strings.Contains(err.Error(), syscall.ENOSPC.Error())
+}
+
+// handleFatalError stops the node as the server would. Only a faulty disk is an acceptable cause.
+func (machine *machine) handleFatalError(err error) {
+	cluster := machine.cluster
+	cluster.printEvent("node %d stops: %v", machine.id, err)
+	cluster.counts["nodes stopped by a disk error"]++
+	if !isInjected(err) && !machine.isCorrupt {
+		cluster.reportFailure("node %d stopped although its disk is sound: %v", machine.id, err)
+	}
+	machine.kill(restartDelay)
+}
+
+// kill ends the process, and restarts it after delay. The page cache and the witness survive.
+func (machine *machine) kill(delay time.Duration) {
+	if machine.process != nil {
+		machine.process.Kill()
+	}
+	machine.finishStop(delay, machine.disk.CloseHandles)
+}
+
+// powerOff is like kill, but loses the unsynced writes and the witness, and closes no connection.
+func (machine *machine) powerOff(delay time.Duration) {
+	if machine.process != nil {
+		machine.process.PowerOff()
+	}
+	machine.witness, machine.onStop = &raftlog.MemoryWitness{}, nil
+	machine.finishStop(delay, machine.disk.Crash)
+}
+
+// finishStop may run within a file operation, so it leaves the disk alone until the next event.
+func (machine *machine) finishStop(delay time.Duration, resetDisk func()) {
+	cluster := machine.cluster
+	cluster.stopEvent = cluster.world.GetEventCount()
+	stopped, onStop := machine.node, machine.onStop
+	machine.process, machine.node, machine.onStop = nil, nil, nil
+	cluster.world.Schedule(0, func() {
+		resetDisk()
+		cluster.counts.addNode(stopped)
+		for _, callback := range onStop {
+			callback()
+		}
+	})
+	machine.scheduleStart(delay + time.Microsecond)
+}
+
+// replaceDisk gives a stopped machine an empty disk, and so a new identity.
+func (machine *machine) replaceDisk() {
+	cluster := machine.cluster
+	cluster.printEvent("node %d loses its disk", machine.id)
+	cluster.declareDestroyed(machine.id)
+	machine.diskCount++
+	machine.id, machine.seed, machine.isFounding = 0, nil, false
+	machine.disk, machine.backup, machine.isCorrupt, machine.isRolledBack = memfs.New(cluster.world.NewRandom()), nil, false, false
+}
+
+func (machine *machine) collectCounts() { machine.cluster.counts.addNode(machine.node) }

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/node"
+)
+
+// action is a kind of operator command. Any of them may be refused.
+type action string
+
+const (
+	actionSplit    action = "split"
+	actionMove     action = "move"
+	actionTransfer action = "transfer"
+)
+
+var allActions = []action{actionSplit, actionMove, actionTransfer}
+
+// maxSplitCount bounds the shards, and so the cost, of a run.
+const maxSplitCount = 3
+
+func (cluster *cluster) scheduleOperatorAction() {
+	cluster.world.Schedule(drawInterval(cluster.random, cluster.actionInterval), func() {
+		if cluster.isFaultPhase() && len(cluster.actions) > 0 {
+			cluster.runOnAnyNode(cluster.runOperatorAction)
+			cluster.scheduleOperatorAction()
+		}
+	})
+}
+
+func (cluster *cluster) runOperatorAction(gateway *node.Node) {
+	key := makeKey(cluster.random.IntN(cluster.keyCount))
+	route := gateway.Routes.Find(key)
+	if cluster.random.IntN(5) == 0 {
+		route = gateway.Directory.GetRoute(identity.DirectoryShardID)
+	}
+	if route == nil {
+		return
+	}
+	shard, kind := route.Shard, drawElement(cluster.random, cluster.actions...)
+	member, other := drawElement(cluster.random, shard.Replicas...).GetNode(), drawElement(cluster.random, cluster.machines...).id
+	done := func(failure *pb.Error) { cluster.printEvent("%s on shard %d ended: %v", kind, shard.Id, failure) }
+	switch kind {
+	case actionSplit:
+		if cluster.splitCount < maxSplitCount {
+			cluster.splitCount++
+			cluster.printEvent("ACTION split at %s", key)
+			gateway.Directory.SplitShard(key, done)
+		}
+	case actionMove:
+		for _, machine := range cluster.machines {
+			if shard.FindReplica(other) != nil {
+				other = machine.id
+			}
+		}
+		cluster.printEvent("ACTION move shard %d from node %d to node %d", shard.Id, member, other)
+		gateway.Directory.MoveReplica(&pb.MoveReplicaRequest{ShardId: shard.Id, FromNodeId: uint32(member), ToNodeId: uint32(other)}, done)
+	case actionTransfer:
+		cluster.printEvent("ACTION transfer shard %d to node %d", shard.Id, member)
+		gateway.Directory.TransferLeader(shard.GetShardID(), member, done)
+	}
+}
+
+// declareDestroyed tells the directory that the disk of id no longer exists, until it accepts that.
+func (cluster *cluster) declareDestroyed(id identity.NodeID) {
+	isAccepted := false
+	var attempt func()
+	attempt = func() {
+		if isAccepted {
+			return
+		}
+		cluster.runOnAnyNode(func(gateway *node.Node) {
+			gateway.Directory.SetNodeState(&pb.SetNodeStateRequest{NodeId: uint32(id), State: pb.NodeState_NODE_STATE_DESTROYED}, func(failure *pb.Error) {
+				cluster.printEvent("declaring node %d destroyed ended: %v", id, failure)
+				isAccepted = isAccepted || failure == nil
+			})
+		})
+		cluster.world.Schedule(time.Second, attempt)
+	}
+	cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, time.Second), attempt)
+}
+
+// allowRecovery is `tidemark recover`. It is safe once every machine is reachable, because no more
+// than maxDamagedCount voters of a shard are then missing or rolled back.
+func (cluster *cluster) allowRecovery() {
+	cluster.printEvent("ACTION recover")
+	cluster.counts["runs that needed tidemark recover"]++
+	for _, machine := range cluster.listRunning() {
+		machine.node.Store.AllowRecovery(time.Hour)
+	}
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	founderCount   = 5
+	maxClockOffset = 500 * time.Millisecond
+	// longHistory outlasts every run, so nothing is collected.
+	longHistory = 4 * time.Hour
+)
+
+// parameters are one run's settings. Each seed enables only some of the faults and features, so
+// that the enabled ones occur often enough to interact.
+type parameters struct {
+	loadDuration, callInterval time.Duration
+	// faultInterval and actionInterval are the mean times between faults and between operator actions.
+	faultInterval, actionInterval time.Duration
+	faults                        []Fault
+	actions                       []action
+
+	machineCount, shardCount, keyCount int
+	budgets                            store.Budgets
+	historyDuration, erasureDeadline   time.Duration
+	repairDelay                        time.Duration
+	isBalancing                        bool
+	// clockResolution above a nanosecond makes different leaders choose equal timestamps.
+	clockResolution time.Duration
+	// clockSkew bounds the permanent offset of each machine's clock.
+	clockSkew time.Duration
+	// isSlow widens the latencies of the network, the loop and the tasks.
+	isSlow bool
+	// responseLoss is the probability that a client's response is lost, so that it retries.
+	responseLoss float64
+	// waitsForErasure extends the run until a purge of every key is reported erased.
+	waitsForErasure bool
+}
+
+func drawParameters(random *rand.Rand, faults []Fault) parameters {
+	drawn := parameters{
+		loadDuration:   drawDuration(random, 2*time.Second, 6*time.Second),
+		callInterval:   drawDuration(random, 10*time.Millisecond, 50*time.Millisecond),
+		faultInterval:  drawDuration(random, 100*time.Millisecond, time.Second),
+		actionInterval: drawDuration(random, 100*time.Millisecond, time.Second),
+		faults:         faults,
+		actions:        drawSubset(random, allActions),
+		machineCount:   drawElement(random, 5, 5, 6, 7),
+		shardCount:     drawElement(random, 1, 2, 2, 3),
+		keyCount:       drawElement(random, 6, 16, 40),
+		budgets: store.Budgets{
+			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
+			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
+			EntryCacheBytes:        drawElement[int64](random, 1, 1<<20),
+			ProposalBytes:          drawElement[int64](random, 1<<10, 1<<20, 1<<20),
+			LogBytes:               drawElement[int64](random, 2<<10, 8<<10, 64<<20),
+			SegmentBytes:           drawElement[int64](random, 1<<10, 4<<10),
+			CompactionCount:        2,
+			SnapshotBytesPerSecond: drawElement[int64](random, 64<<10, 64<<20),
+		},
+		historyDuration: drawElement(random, 500*time.Millisecond, 2*time.Second, longHistory, longHistory),
+		repairDelay:     drawElement(random, time.Second, 5*time.Minute),
+		isBalancing:     random.IntN(4) == 0,
+		clockResolution: drawElement(random, time.Nanosecond, 50*time.Millisecond),
+		clockSkew:       drawElement(random, 0, 5*time.Millisecond, 200*time.Millisecond),
+		isSlow:          random.IntN(3) == 0,
+		responseLoss:    drawElement(random, 0, 0.05, 0.3),
+	}
+	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
+	if drawn.historyDuration == longHistory {
+		drawn.erasureDeadline = 6 * longHistory
+	} else {
+		drawn.waitsForErasure = random.IntN(4) == 0
+	}
+	if faults == nil {
+		drawn.faults = drawSubset(random, ListFaults())
+	}
+	return drawn
+}
+
+func makeKey(index int) []byte { return fmt.Appendf(nil, "k%02d", index) }
+
+func drawElement[Element any](random *rand.Rand, elements ...Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawSubset keeps each element with one probability, which is itself random.
+func drawSubset[Element any](random *rand.Rand, elements []Element) (subset []Element) {
+	probability := drawElement(random, 0.15, 0.3, 0.6, 1)
+	for _, element := range elements {
+		if random.Float64() < probability {
+			subset = append(subset, element)
+		}
+	}
+	return subset
+}
+
+// drawDuration is log-uniform, so that short and long durations are both common.
+func drawDuration(random *rand.Rand, lowest, highest time.Duration) time.Duration {
+	return time.Duration(float64(lowest) * math.Pow(float64(highest)/float64(lowest), random.Float64()))
+}
+
+// drawInterval returns the time to the next event of a Poisson process.
+func drawInterval(random *rand.Rand, mean time.Duration) time.Duration {
+	return time.Duration(random.ExpFloat64() * float64(mean))
+}

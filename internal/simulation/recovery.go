@@ -1,0 +1,249 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+const (
+	// operatorDelay is how long a cluster with damaged disks gets before `tidemark recover`.
+	operatorDelay = 2 * time.Second
+	// progressTimeout bounds each step of the recovery, in virtual time.
+	progressTimeout = 40 * time.Second
+)
+
+// checkRecovery checks that the cluster heals once the faults have stopped, and that every replica
+// then holds what the history requires.
+func (cluster *cluster) checkRecovery() {
+	isHealthy := func() bool { return cluster.findProblem() == nil }
+	// An operator may be needed only if a disk was damaged.
+	if len(cluster.damaged) > 0 && !cluster.waitUntil(isHealthy, operatorDelay) {
+		cluster.allowRecovery()
+	}
+	cluster.requireProgress(cluster.findProblem)
+	cluster.requireProgress(func() error {
+		if count := cluster.history.activeCount; count > 0 {
+			return fmt.Errorf("%d calls have not returned", count)
+		}
+		return nil
+	})
+	client := cluster.newClient(false, progressTimeout)
+	cluster.checkReplicas(client)
+	cluster.requireSuccess("a purge of every shard", func(done func(*pb.Error)) {
+		write := &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}
+		client.runWrite(write, cutoffFromClient, done)
+	})
+	cluster.requireSuccess("a scan after the purge", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
+	if cluster.failure == nil && cluster.waitsForErasure {
+		purge := cluster.history.acknowledged[len(cluster.history.acknowledged)-1]
+		cluster.requireProgress(func() error {
+			if actual := cluster.observed.erasedThrough; uint64(actual) < purge.Commit {
+				return fmt.Errorf("the purge at %d is not reported erased: the watermark is %d", purge.Commit, actual)
+			}
+			return nil
+		})
+		cluster.counts["checked: complete erasures"]++
+	}
+}
+
+func newFullScan(readTimestamp uint64) *pb.Request {
+	return &pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(keyspan.Span{}), ReadTimestamp: readTimestamp}}
+}
+
+// requireProgress fails the run unless findProblem returns nil within progressTimeout.
+func (cluster *cluster) requireProgress(findProblem func() error) {
+	if !cluster.waitUntil(func() bool { return findProblem() == nil }, progressTimeout) && cluster.failure == nil {
+		cluster.reportFailure("no progress: %v\n%s", findProblem(), cluster.describeReplicas())
+	}
+}
+
+// requireSuccess repeats an operation until it succeeds.
+func (cluster *cluster) requireSuccess(description string, start func(done func(*pb.Error))) {
+	isRunning, outcome := false, errors.New("no response")
+	cluster.requireProgress(func() error {
+		if outcome == nil {
+			return nil
+		}
+		if !isRunning {
+			isRunning = true
+			start(func(failure *pb.Error) {
+				if isRunning, outcome = false, nil; failure != nil {
+					outcome = failure
+				}
+			})
+		}
+		return fmt.Errorf("%s: %w", description, outcome)
+	})
+}
+
+// shardReplicas lists the running replicas of one shard.
+type shardReplicas struct {
+	// descriptor is the newest among them.
+	descriptor *pb.ShardDescriptor
+	infos      map[identity.NodeID]store.ReplicaInfo
+}
+
+func (cluster *cluster) listShards() (shards []*shardReplicas) {
+	for _, machine := range cluster.listRunning() {
+		for _, info := range machine.node.Store.ListReplicas() {
+			index := slices.IndexFunc(shards, func(shard *shardReplicas) bool { return shard.descriptor.Id == info.Descriptor.Id })
+			if index < 0 {
+				index, shards = len(shards), append(shards, &shardReplicas{info.Descriptor, map[identity.NodeID]store.ReplicaInfo{}})
+			}
+			shards[index].infos[machine.id] = info
+			if info.Descriptor.Generation > shards[index].descriptor.Generation {
+				shards[index].descriptor = info.Descriptor
+			}
+		}
+	}
+	return shards
+}
+
+// findProblem returns nil if every machine runs, and every shard has a leader and five verified voters.
+func (cluster *cluster) findProblem() error {
+	for _, machine := range cluster.machines {
+		if machine.node == nil {
+			return fmt.Errorf("machine %d (node %d) does not run", machine.index, machine.id)
+		}
+	}
+	for _, shard := range cluster.listShards() {
+		descriptor, leaderCount := shard.descriptor, 0
+		if len(descriptor.Replicas) != founderCount {
+			return fmt.Errorf("shard %d has %d replicas", descriptor.Id, len(descriptor.Replicas))
+		}
+		for _, member := range descriptor.Replicas {
+			info := shard.infos[member.GetNode()]
+			if info.Descriptor.GetGeneration() != descriptor.Generation || !info.IsVerified || info.Leader == 0 {
+				return fmt.Errorf("the replica of shard %d on node %d does not serve", descriptor.Id, member.GetNode())
+			}
+			leaderCount += int(countIf(info.IsLeader))
+		}
+		if leaderCount != 1 {
+			return fmt.Errorf("shard %d has %d leaders", descriptor.Id, leaderCount)
+		}
+	}
+	return nil
+}
+
+func (cluster *cluster) describeReplicas() string {
+	var text strings.Builder
+	for _, machine := range cluster.listRunning() {
+		fmt.Fprintf(&text, "node %d: erased through %d, corrupt shards %v\n", machine.id, machine.node.Store.GetErasedThrough(), machine.node.Store.ListCorruptShards())
+		for _, info := range machine.node.Store.ListReplicas() {
+			status := info.Status
+			status.Descriptor = nil
+			fmt.Fprintf(&text, "  shard %d generation %d [%s, %s) %s: %+v\n", info.Descriptor.Id, info.Descriptor.Generation,
+				info.Descriptor.Start, info.Descriptor.End, describeMembers(info.Descriptor), status)
+		}
+	}
+	return text.String()
+}
+
+func describeMembers(descriptor *pb.ShardDescriptor) (text string) {
+	for _, member := range descriptor.Replicas {
+		text += fmt.Sprintf("%d%c", member.GetNode(), "vlio"[member.Role])
+	}
+	return text
+}
+
+// checkReplicas has the checker judge the final state and an earlier one, and compares the digests
+// of every replica at the final one.
+func (cluster *cluster) checkReplicas(client *client) {
+	// The hold keeps the timestamps that follow readable, however short the history is.
+	for _, machine := range cluster.listRunning() {
+		machine.node.Store.SetGCHold(1)
+	}
+	client.runRead(newFullScan(cluster.drawTimestamp()), func(*pb.Error) {})
+	cluster.requireSuccess("equal digests", func(done func(*pb.Error)) {
+		client.runRead(newFullScan(0), func(failure *pb.Error) {
+			if failure != nil {
+				done(failure)
+				return
+			}
+			cluster.compareDigests(hlc.Timestamp(cluster.history.reads[len(cluster.history.reads)-1].Timestamp), done)
+		})
+	})
+	for _, machine := range cluster.listRunning() {
+		machine.node.Store.SetGCHold(0)
+	}
+}
+
+// compareDigests calls done with the last refusal among the voters of all shards, or nil.
+func (cluster *cluster) compareDigests(timestamp hlc.Timestamp, done func(*pb.Error)) {
+	var lastFailure *pb.Error
+	remainingCount := 1
+	finish := func(failure *pb.Error) {
+		if failure != nil {
+			lastFailure = failure
+		}
+		if remainingCount--; remainingCount == 0 {
+			done(lastFailure)
+		}
+	}
+	for _, replicas := range cluster.listShards() {
+		id, span := replicas.descriptor.GetShardID(), replicas.descriptor.GetKeySpan()
+		var expected *shard.Digest
+		for _, member := range replicas.descriptor.Replicas {
+			remainingCount++
+			cluster.computeDigest(member.GetNode(), id, span, timestamp, func(actual shard.Digest, failure *pb.Error) {
+				if failure == nil && expected == nil {
+					expected = &actual
+				} else if failure == nil && actual != *expected {
+					cluster.reportFailure("divergence: shard %d at %d has digest %+v on node %d, expected %+v", id, timestamp, actual, member.GetNode(), *expected)
+				}
+				cluster.counts["checked: digests"]++
+				finish(failure)
+			})
+		}
+	}
+	finish(nil)
+}
+
+func (cluster *cluster) computeDigest(node identity.NodeID, id identity.ShardID, span keyspan.Span, timestamp hlc.Timestamp,
+	done func(shard.Digest, *pb.Error),
+) {
+	isDone := false
+	finish := func(digest shard.Digest, failure *pb.Error) {
+		if !isDone {
+			isDone = true
+			done(digest, failure)
+		}
+	}
+	fail := func(cause any) {
+		finish(shard.Digest{}, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d on node %d: %v", id, node, cause))
+	}
+	holder := cluster.findMachine(node)
+	if holder == nil || holder.node == nil {
+		fail("the node is down")
+		return
+	}
+	holder.onStop = append(holder.onStop, func() { fail("the node stopped") })
+	local := holder.node.Store
+	holder.process.Post(func() {
+		local.WaitForTimestamp(id, span, timestamp, func(machine *shard.Machine, failure *pb.Error) {
+			if failure != nil {
+				fail(failure)
+				return
+			}
+			digest, err := machine.ComputeDigest(span, timestamp)
+			if err == nil {
+				finish(digest, nil)
+				return
+			}
+			if !errors.As(err, &failure) {
+				local.ReportStorageError(machine, err)
+			}
+			fail(err)
+		})
+	})
+}

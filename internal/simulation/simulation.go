@@ -1,0 +1,176 @@
+// Package simulation runs a cluster of production nodes on one goroutine, in virtual time, under
+// faults that a seed chooses. The checker judges what the clients saw. docs/simulation.md describes it.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Options selects one run.
+type Options struct {
+	Seed uint64
+	// Faults replaces the seed's choice of fault kinds, unless it is nil.
+	Faults []Fault
+	// Log receives the faults, the calls and the nodes' logs, unless it is nil. It does not affect the run.
+	Log io.Writer
+}
+
+// Result is the outcome of one run.
+type Result struct {
+	// Err is the first broken guarantee, or nil.
+	Err error
+	// TraceHash covers the time of every event, every message and every response.
+	TraceHash uint64
+	Counts    Counts
+}
+
+// cluster is the state of one run.
+type cluster struct {
+	parameters
+	world    *simenv.World
+	random   *rand.Rand
+	log      io.Writer
+	founding *directory.Founding
+	machines []*machine
+	clients  []*client
+
+	history   history
+	observed  observations
+	counts    Counts
+	failure   error
+	faultsEnd time.Duration
+	// damaged are the machines whose disk was lost, corrupted or replaced by an old copy.
+	damaged    map[*machine]bool
+	splitCount int
+	// stopEvent is the last event in which a node reported a fatal error.
+	stopEvent uint64
+}
+
+// Run simulates one cluster: load and faults, then recovery, then the checks.
+func Run(options Options) Result {
+	cluster := newCluster(options)
+	cluster.printEvent("parameters: %+v", cluster.parameters)
+	cluster.startLoad()
+	cluster.scheduleFault()
+	cluster.scheduleOperatorAction()
+	cluster.runFor(cluster.loadDuration)
+	cluster.endFaults()
+	cluster.checkRecovery()
+	return cluster.finish()
+}
+
+func newCluster(options Options) *cluster {
+	world := simenv.NewWorld(options.Seed)
+	cluster := &cluster{
+		world: world, random: world.NewRandom(), log: options.Log, counts: Counts{}, damaged: map[*machine]bool{},
+		history: newHistory(), observed: newObservations(),
+	}
+	cluster.parameters = drawParameters(cluster.random, options.Faults)
+	cluster.faultsEnd = cluster.loadDuration
+	cluster.startMachines()
+	cluster.scheduleInspection()
+	return cluster
+}
+
+func (cluster *cluster) finish() Result {
+	for _, machine := range cluster.machines {
+		machine.collectCounts()
+	}
+	report := checker.Check(cluster.history.export())
+	cluster.counts.addReport(report)
+	cluster.counts["simulated events"] = cluster.world.GetEventCount()
+	cluster.counts["simulated milliseconds"] = uint64(cluster.getTime().Milliseconds())
+	if report.ViolationCount > 0 {
+		// A wrong answer is more informative than the failure that it may have caused.
+		cluster.failure = fmt.Errorf("%s (%d violations)", report.Violations[0], report.ViolationCount)
+	}
+	return Result{Err: cluster.failure, TraceHash: cluster.world.GetTraceHash(), Counts: cluster.counts}
+}
+
+func (cluster *cluster) getTime() time.Duration { return cluster.world.GetMonotonicTime() }
+
+// reportFailure ends the run after the current event.
+func (cluster *cluster) reportFailure(format string, arguments ...any) {
+	if cluster.failure == nil {
+		cluster.failure = fmt.Errorf(format, arguments...)
+		cluster.printEvent("FAILURE: %v", cluster.failure)
+	}
+}
+
+func (cluster *cluster) runFor(duration time.Duration) {
+	cluster.runUntil(func() bool { return false }, duration)
+}
+
+// runUntil reports whether condition came to hold within timeout, without a failure.
+func (cluster *cluster) runUntil(condition func() bool, timeout time.Duration) bool {
+	deadline := cluster.getTime() + timeout
+	for isFinished := false; !isFinished; {
+		func() {
+			defer cluster.recoverFromPanic()
+			cluster.world.RunUntil(func() bool { return cluster.failure != nil || condition() }, deadline-cluster.getTime())
+			isFinished = true
+		}()
+	}
+	return cluster.failure == nil && condition()
+}
+
+// waitUntil is runUntil for a condition that is too costly to evaluate at each event.
+func (cluster *cluster) waitUntil(condition func() bool, timeout time.Duration) bool {
+	for deadline := cluster.getTime() + timeout; cluster.failure == nil; cluster.runFor(50 * time.Millisecond) {
+		if isSatisfied := condition(); isSatisfied || cluster.getTime() >= deadline {
+			return isSatisfied
+		}
+	}
+	return false
+}
+
+// recoverFromPanic ignores a panic only if its node has just been stopped: a real process would not
+// have run the code that follows.
+func (cluster *cluster) recoverFromPanic() {
+	if cause := recover(); cause != nil && cluster.stopEvent != cluster.world.GetEventCount() {
+		cluster.reportFailure("panic: %v\n%s", cause, debug.Stack())
+	}
+}
+
+func (cluster *cluster) printEvent(format string, arguments ...any) {
+	if cluster.log != nil {
+		_, _ = fmt.Fprintf(cluster.log, "%10.6f %s\n", cluster.getTime().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// nodeLogWriter prefixes a node's log lines with the virtual time.
+type nodeLogWriter struct {
+	cluster *cluster
+	node    identity.NodeID
+}
+
+func (writer nodeLogWriter) Write(line []byte) (int, error) {
+	writer.cluster.printEvent("  node %d: %s", writer.node, strings.TrimSpace(string(line)))
+	return len(line), nil
+}
+
+func (cluster *cluster) newLogger(node identity.NodeID) *slog.Logger {
+	if cluster.log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(nodeLogWriter{cluster, node}, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return attribute
+		},
+	}))
+}

@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds")
+	seedCount   = flag.Uint64("seeds", 0, "the number of seeds of TestSeeds; 0 selects the fixed set")
+	faultNames  = flag.String("faults", "", "comma-separated fault kinds that replace each seed's choice")
+	printsTrace = flag.Bool("trace", false, "print the faults, the calls and the nodes' logs")
+)
+
+// maxReportedFailures ends a run of many seeds early.
+const maxReportedFailures = 100
+
+// runSeeds runs count seeds on all cores, reports each failure with the command that repeats it,
+// and returns the sum of their counts.
+func runSeeds(t *testing.T, first, count uint64, faults []Fault) Counts {
+	var startedCount, failureCount atomic.Uint64
+	var mutex sync.Mutex
+	var workers sync.WaitGroup
+	total := Counts{}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxReportedFailures; offset = startedCount.Add(1) - 1 {
+				options := Options{Seed: first + offset, Faults: faults}
+				if *printsTrace {
+					options.Log = os.Stdout
+				}
+				result := Run(options)
+				if result.Err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v\nrepeat with: %s", options.Seed, result.Err, formatCommand(options))
+				}
+				mutex.Lock()
+				total.Add(result.Counts)
+				total["seeds"]++
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return total
+}
+
+func formatCommand(options Options) string {
+	command := fmt.Sprintf("go test ./internal/simulation -run TestSeeds -v -trace -seeds 1 -seed %d", options.Seed)
+	separator := " -faults "
+	for _, fault := range options.Faults {
+		command, separator = command+separator+string(fault), ","
+	}
+	return command
+}
+
+func TestSeeds(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("set -seeds")
+	}
+	var faults []Fault
+	for name := range strings.FieldsFuncSeq(*faultNames, func(character rune) bool { return character == ',' }) {
+		require.Contains(t, ListFaults(), Fault(name))
+		faults = append(faults, Fault(name))
+	}
+	t.Logf("counts:\n%v", runSeeds(t, *firstSeed, *seedCount, faults))
+}
+
+func TestSeedDeterminesTheTrace(t *testing.T) {
+	total, hashes := Counts{}, map[uint64]bool{}
+	for seed := range uint64(20) {
+		options := Options{Seed: seed}
+		if seed%2 == 0 {
+			options.Faults = []Fault{FaultKill, FaultPowerLoss, FaultCrashInIO}
+		}
+		expected, actual := Run(options), Run(options)
+		require.Equal(t, expected.TraceHash, actual.TraceHash, formatCommand(options))
+		require.Equal(t, expected.Counts, actual.Counts, formatCommand(options))
+		total.Add(expected.Counts)
+		hashes[expected.TraceHash] = true
+	}
+	require.Len(t, hashes, 20)
+	for _, name := range []string{"fault: power-loss", "crashes within a file operation", "store: compactions", "coordinator: commits", "checked: rows removed by a purge"} {
+		require.Positive(t, total[name], name)
+	}
+}
