@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -117,34 +118,45 @@ func (cluster *cluster) findProblem() error {
 		}
 	}
 	for _, shard := range cluster.listShards() {
-		descriptor, leaderCount := shard.descriptor, 0
-		if len(descriptor.Replicas) != founderCount {
-			return fmt.Errorf("shard %d has %d replicas", descriptor.Id, len(descriptor.Replicas))
-		}
-		for _, member := range descriptor.Replicas {
-			info := shard.infos[member.GetNode()]
-			if info.Descriptor.GetGeneration() != descriptor.Generation || !info.IsVerified || info.Leader == 0 {
-				return fmt.Errorf("the replica of shard %d on node %d does not serve", descriptor.Id, member.GetNode())
-			}
-			leaderCount += int(countIf(info.IsLeader))
-		}
-		if leaderCount != 1 {
-			return fmt.Errorf("shard %d has %d leaders", descriptor.Id, leaderCount)
+		if err := shard.findProblem(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func (shard *shardReplicas) findProblem() error {
+	descriptor, leaderCount := shard.descriptor, 0
+	if len(descriptor.Replicas) != founderCount {
+		return fmt.Errorf("shard %d has %d replicas", descriptor.Id, len(descriptor.Replicas))
+	}
+	for _, member := range descriptor.Replicas {
+		info := shard.infos[member.GetNode()]
+		if info.Descriptor.GetGeneration() != descriptor.Generation || !info.IsVerified || info.Leader == 0 {
+			return fmt.Errorf("the replica of shard %d on node %d does not serve", descriptor.Id, member.GetNode())
+		}
+		leaderCount += int(countIf(info.IsLeader))
+	}
+	if leaderCount != 1 {
+		return fmt.Errorf("shard %d has %d leaders", descriptor.Id, leaderCount)
+	}
+	return nil
+}
+
+// describeReplicas lists the replicas of the shards that do not serve, and the nodes' watermarks.
 func (cluster *cluster) describeReplicas() string {
 	var text strings.Builder
-	for _, machine := range cluster.listRunning() {
-		fmt.Fprintf(&text, "node %d: erased through %d, corrupt shards %v\n", machine.id, machine.node.Store.GetErasedThrough(), machine.node.Store.ListCorruptShards())
-		for _, info := range machine.node.Store.ListReplicas() {
-			status := info.Status
-			status.Descriptor = nil
-			fmt.Fprintf(&text, "  shard %d generation %d [%s, %s) %s: %+v\n", info.Descriptor.Id, info.Descriptor.Generation,
-				info.Descriptor.Start, info.Descriptor.End, describeMembers(info.Descriptor), status)
+	for _, shard := range cluster.listShards() {
+		for _, id := range slices.Sorted(maps.Keys(shard.infos)) {
+			if info := shard.infos[id]; shard.findProblem() != nil {
+				fmt.Fprintf(&text, "shard %d on node %d: generation %d %s, leader %d, term %d, verified %t, intact %t, indexes %d/%d/%d\n",
+					shard.descriptor.Id, id, info.Descriptor.Generation, describeMembers(info.Descriptor), info.Leader, info.Term,
+					info.IsVerified, info.IsIntact, info.AppliedIndex, info.CommitIndex, info.LastIndex)
+			}
 		}
+	}
+	for _, machine := range cluster.listRunning() {
+		fmt.Fprintf(&text, "node %d: erased through %d, corrupt shards %v; ", machine.id, machine.node.Store.GetErasedThrough(), machine.node.Store.ListCorruptShards())
 	}
 	return text.String()
 }
