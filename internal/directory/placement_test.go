@@ -224,3 +224,30 @@ func TestOperatorSplitsMovesAndTransfers(t *testing.T) {
 	require.EqualValues(t, target.id, target.Store.GetRoute(shardID).LeaderNodeId)
 	cluster.requireRows(via, 10)
 }
+
+// A leader that a move replaces transfers its leadership just after a membership change commits,
+// possibly before its successor has applied it.
+func TestMovesDoNotDelayWrites(t *testing.T) {
+	const shardCount = 100
+	cluster := newTestCluster(t, 12, directory.Tuning{})
+	cluster.preSplit(shardCount)
+	via, random := cluster.nodes[0], cluster.newRandom()
+	var longestDelay time.Duration
+	var sendWrite func()
+	sendWrite = func() {
+		via.Loop.Schedule(time.Millisecond, sendWrite)
+		startTime := via.Loop.GetMonotonicTime()
+		via.Serve(newPut(makeKey(random.IntN(shardCount)), nil), func(response *pb.Response) {
+			require.Nil(t, response.Error)
+			longestDelay = max(longestDelay, via.Loop.GetMonotonicTime()-startTime)
+		})
+	}
+	via.Loop.Post(sendWrite)
+	for _, target := range cluster.nodes[6:] {
+		require.Nil(t, cluster.setNodeState(target.id, pb.NodeState_NODE_STATE_DECOMMISSIONING))
+	}
+	cluster.waitUntil("the nodes are removed", time.Minute, func() bool {
+		return !slices.ContainsFunc(cluster.nodes[6:], func(target *testNode) bool { return !directory.IsRemoved(via.Directory.GetNode(target.id)) })
+	})
+	require.Less(t, longestDelay, 100*time.Millisecond)
+}

@@ -169,6 +169,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 		host.Listener.OnRemoved(replica)
 		return
 	}
+	replica.resumeTransfer()
 	replica.startCheckpoint()
 	replica.requestApply()
 }

@@ -31,6 +31,8 @@ type electionState struct {
 	successor     identity.ReplicaID
 	successorTerm uint64
 	nextQueryTime time.Duration
+	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
+	heldTransfer *Message
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.

@@ -204,7 +204,7 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		replica.observeCandidate(message)
 	case raftpb.MsgTimeoutNow:
-		if !replica.host.Liveness.CanLead(replica.host.Node) {
+		if !replica.acceptTransfer(message) {
 			return
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 )
 
 // TransferLeadership starts to hand the leadership to the replica on node, or to the best
@@ -57,5 +58,28 @@ func (replica *Replica) requestTransfer() {
 func (replica *Replica) transferIfIneligible() {
 	if replica.leadership != nil && !replica.host.Liveness.CanLead(replica.host.Node) {
 		replica.requestTransfer()
+	}
+}
+
+// acceptTransfer reports whether Raft may step a MsgTimeoutNow now. One that has no effect blocks
+// the leader's writes until the transfer times out. So a node that has just begun to drain accepts
+// it, and a replica holds it while Raft would refuse to campaign.
+func (replica *Replica) acceptTransfer(message *Message) bool {
+	if replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining != 0 {
+		return false
+	}
+	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.raft.BasicStatus().GetCommit() {
+		held := *message
+		replica.election.heldTransfer = &held
+		return false
+	}
+	return true
+}
+
+// resumeTransfer handles a held MsgTimeoutNow again, as if the network had delayed it.
+func (replica *Replica) resumeTransfer() {
+	if held := replica.election.heldTransfer; held != nil {
+		replica.election.heldTransfer = nil
+		replica.handleRaftMessage(held)
 	}
 }
