@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -78,7 +78,7 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		cutoff = cutoff.Add(-time.Duration(flags.writtenBefore))
 	}
 	if flags.isDryRun || !flags.isConfirmed {
-		preview, err := app.previewPurge(ctx, cluster, spans, cutoff)
+		preview, err := app.previewPurge(ctx, cluster, spans, cutoff, flags)
 		if err != nil {
 			return err
 		}
@@ -88,8 +88,10 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		table := newTableWriter(app.stderr)
 		preview.print(table)
 		_ = table.Flush()
-		if err := app.confirmAction("Remove these rows?"); err != nil {
-			return err
+		if preview.EarlierPurgeID == "" {
+			if err := app.confirmAction("Remove these rows?"); err != nil {
+				return err
+			}
 		}
 	}
 	batch.SetCutoff(cutoff)
@@ -110,18 +112,30 @@ type purgePreview struct {
 	ByteCount uint64           `json:"byte_count"`
 	FirstKey  string           `json:"first_key"`
 	LastKey   string           `json:"last_key"`
+	// Refusal says why the cluster's limits refuse the purge.
+	Refusal string `json:"refusal,omitempty"`
+	// EarlierPurgeID is set if a purge with the same name has run, so that nothing would be removed.
+	EarlierPurgeID string `json:"earlier_purge_id,omitempty"`
 }
 
-func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp) (*purgePreview, error) {
+func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
 	preview := &purgePreview{Cutoff: cutoff}
 	for _, span := range spans {
 		preview.Spans = append(preview.Spans, app.formatSpan(span))
 	}
+	if err := app.checkPurge(ctx, preview, spans, flags); err != nil || preview.EarlierPurgeID != "" {
+		return preview, err
+	}
 	var lastKey []byte
-	for _, span := range mergeSpans(spans) {
+	printTime := time.Now()
+	for _, span := range keyspan.Merge(spans) {
 		for row, err := range cluster.Scan(ctx, toClientSpan(span), client.ScanOptions{}).All() {
 			if err != nil {
 				return nil, err
+			}
+			if time.Since(printTime) >= progressInterval {
+				printTime = time.Now()
+				app.printProgress("Counted %s so far.", formatCount(preview.RowCount, "row"))
 			}
 			if !tombstone.CoversVersion(cutoff, row.Timestamp) {
 				continue
@@ -140,16 +154,34 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 	return preview, nil
 }
 
-// mergeSpans returns disjoint spans, in key order, that hold the same keys.
-func mergeSpans(spans []keyspan.Span) (merged []keyspan.Span) {
-	for _, span := range slices.SortedFunc(slices.Values(spans), func(left, right keyspan.Span) int { return bytes.Compare(left.Start, right.Start) }) {
-		if last := len(merged) - 1; last < 0 || !merged[last].Overlaps(span) {
-			merged = append(merged, span)
-		} else if !merged[last].ContainsSpan(span) {
-			merged[last].End = span.End
+// checkPurge asks the cluster about the purge's name and limits, before its rows are counted.
+func (app *app) checkPurge(ctx context.Context, preview *purgePreview, spans []keyspan.Span, flags *deleteRangeFlags) error {
+	purges, err := app.connectPurges()
+	if err != nil {
+		return err
+	}
+	request := &pb.CheckPurgeRequest{Cutoff: uint64(preview.Cutoff)}
+	for _, span := range keyspan.Merge(spans) {
+		request.Spans = append(request.Spans, pb.NewSpan(span))
+	}
+	if flags.name != "" {
+		// A failed lookup only makes the preview too large; the write checks the name itself.
+		if earlier, err := callFleet(ctx, app, purges.GetPurge, &pb.GetPurgeRequest{Name: flags.name}); err == nil {
+			if !slices.EqualFunc(earlier.Spans, request.Spans, func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }) {
+				return newInputError("--name %q already belongs to the purge %s, which has other spans", flags.name, earlier.Id)
+			}
+			preview.EarlierPurgeID, preview.Cutoff = earlier.Id, client.Timestamp(earlier.Cutoff)
+			return nil
 		}
 	}
-	return merged
+	if flags.allowsLarge {
+		return nil
+	}
+	if _, err = callFleet(ctx, app, purges.CheckPurge, request); err != nil && flags.isDryRun && getExitCode(err) == exitInvalidInput {
+		preview.Refusal = err.Error()
+		return nil
+	}
+	return err
 }
 
 func (preview *purgePreview) print(writer io.Writer) {
@@ -161,5 +193,11 @@ func (preview *purgePreview) print(writer io.Writer) {
 	if preview.RowCount > 0 {
 		printRow(writer, "First key:", preview.FirstKey)
 		printRow(writer, "Last key:", preview.LastKey)
+	}
+	if preview.EarlierPurgeID != "" {
+		printRow(writer, "Already run:", "as purge "+preview.EarlierPurgeID)
+	}
+	if preview.Refusal != "" {
+		printRow(writer, "Refused:", preview.Refusal)
 	}
 }

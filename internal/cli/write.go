@@ -128,6 +128,9 @@ func (app *app) writeBatch(ctx context.Context, batch *client.Batch) error {
 		}
 		return err
 	}
+	if result.PurgeID != "" {
+		app.waitForReceipt(ctx, result.PurgeID)
+	}
 	record := struct {
 		CommitTimestamp client.Timestamp `json:"commit_timestamp,string"`
 		Cutoff          client.Timestamp `json:"cutoff,string,omitempty"`

@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
@@ -63,6 +64,7 @@ type Node struct {
 	Store       *store.Store
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
+	Purges      *purge.Service
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and DirectoryRoutes the directory shard.
@@ -100,6 +102,11 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
+	node.Purges = purge.New(purge.Options{
+		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, SplitBytes: config.Tuning.SplitBytes,
+		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
+		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Logger: config.Logger,
+	})
 	return node, nil
 }
 
@@ -122,6 +129,14 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
+	if len(request.Write.GetRangeDeletes()) > 0 {
+		node.Purges.ServeWithinLimits(request, respond, node.serveRequest)
+	} else {
+		node.serveRequest(request, respond)
+	}
+}
+
+func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 	if request.Direct {
 		node.Store.Serve(request, respond)
 	} else {

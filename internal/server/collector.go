@@ -113,7 +113,7 @@ func (server *Server) listStats() map[string]any {
 	return map[string]any{
 		"loop": server.loop.GetStats(), "transport": server.network.GetStats(), "rpc": node.Endpoint.GetStats(),
 		"liveness": node.Liveness.GetStats(), "store": node.Store.GetStats(), "coordinator": node.Coordinator.GetStats(),
-		"directory": node.Directory.GetStats(),
+		"directory": node.Directory.GetStats(), "purge": node.Purges.GetStats(),
 	}
 }
 

@@ -1,0 +1,359 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const (
+	exportFormatVersion = 1
+	defaultHoldDuration = time.Hour
+	// progressInterval is the time between two progress lines of an export or import.
+	progressInterval = 2 * time.Second
+	// exportPageRows exceeds what fits in a page of typical rows, so pages end by size.
+	exportPageRows = 10_000
+)
+
+func init() { registerCommand(groupData, newExportCommand) }
+
+// exportLine is one line of an export file: the header, a row or the footer.
+type exportLine struct {
+	Header    *exportHeader `json:"tidemark_export,omitzero"`
+	Key       *string       `json:"key,omitzero"`
+	KeyHex    *string       `json:"key_hex,omitzero"`
+	Value     *string       `json:"value,omitzero"`
+	ValueHex  *string       `json:"value_hex,omitzero"`
+	Timestamp uint64        `json:"timestamp,string,omitzero"`
+	Footer    *exportFooter `json:"tidemark_export_end,omitzero"`
+}
+
+type exportHeader struct {
+	Version       int    `json:"version"`
+	ReadTimestamp uint64 `json:"read_timestamp,string"`
+	// An empty bound means none.
+	StartHex string `json:"start_hex"`
+	EndHex   string `json:"end_hex"`
+	HoldID   string `json:"hold_id"`
+}
+
+type exportFooter struct {
+	RowCount uint64 `json:"row_count"`
+}
+
+func (header *exportHeader) getSpan() (span keyspan.Span, err error) {
+	if header.Version != exportFormatVersion {
+		return span, fmt.Errorf("the export has version %d, expected %d", header.Version, exportFormatVersion)
+	}
+	if span.Start, err = hex.DecodeString(header.StartHex); err == nil {
+		span.End, err = hex.DecodeString(header.EndHex)
+	}
+	return span, err
+}
+
+// encodeExactly returns data as text if it is UTF-8, and otherwise in hexadecimal.
+func encodeExactly(data []byte) (text, exactHex *string) {
+	if utf8.Valid(data) {
+		return new(string(data)), nil
+	}
+	return nil, new(hex.EncodeToString(data))
+}
+
+// exporter writes one export. It has written the header and rowCount rows, and remaining is unread.
+type exporter struct {
+	app       *app
+	cluster   *client.Client
+	output    *bufio.Writer
+	header    *exportHeader
+	remaining keyspan.Span
+	rowCount  uint64
+	// isComplete is set if the file already has its footer.
+	isComplete bool
+}
+
+type exportFlags struct {
+	spans        spanFlags
+	timestamp    timestampFlag
+	holdDuration durationFlag
+	isResumed    bool
+}
+
+func newExportCommand(app *app) *cobra.Command {
+	flags := exportFlags{holdDuration: durationFlag(defaultHoldDuration)}
+	command := &cobra.Command{
+		Use:   "export SPAN [FILE]",
+		Short: "Write the rows of a span at one timestamp as JSON Lines",
+		Long: "Write the rows of a span at one timestamp as JSON Lines, to FILE or standard output.\n" +
+			"A GC hold keeps that timestamp readable, and delays erasure, until the export ends.\n\n" + spanHelp,
+		Example: "  tidemark export --prefix acme/ acme.jsonl\n  tidemark export --prefix acme/ acme.jsonl --resume\n  tidemark export --all | zstd > backup.jsonl.zst",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path := append(arguments, "-")[0]
+			if flags.isResumed && path == "-" {
+				return newInputError("--resume needs the FILE of the interrupted export")
+			}
+			if time.Duration(flags.holdDuration) < time.Second {
+				return newInputError("--hold is %s, expected at least 1s", &flags.holdDuration)
+			}
+			return app.exportSpan(command.Context(), path, &flags)
+		},
+	}
+	flags.spans.addTo(command)
+	command.Flags().Var(&flags.timestamp, "at", "export the rows at this timestamp instead of the latest")
+	command.Flags().Var(&flags.holdDuration, "hold", "how long the GC hold outlasts an interrupted export")
+	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue the export in FILE, at its timestamp")
+	return command
+}
+
+func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags) (err error) {
+	export := &exporter{app: app, output: bufio.NewWriterSize(app.stdout, 1<<20)}
+	if export.remaining, err = flags.spans.getSpan(app); err != nil {
+		return err
+	}
+	if export.cluster, err = app.dialClient(ctx); err != nil {
+		return err
+	}
+	var file *os.File
+	if flags.isResumed {
+		if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
+			defer file.Close()
+			err = export.loadProgress(file, uint64(flags.timestamp))
+		}
+		if err != nil {
+			return newInputError("resume %s: %w", path, err)
+		}
+	}
+	isNew := export.header == nil
+	if isNew {
+		if err := export.makeHeader(ctx, client.Timestamp(flags.timestamp)); err != nil {
+			return err
+		}
+	}
+	if file == nil && path != "-" {
+		if file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); errors.Is(err, fs.ErrExist) {
+			return newInputError("%s exists; pass --resume to continue it, or choose another file", path)
+		} else if err != nil {
+			return newInputError("%w", err)
+		}
+		defer file.Close()
+	}
+	if file != nil {
+		export.output.Reset(file)
+	}
+	releaseHold, err := export.holdTimestamp(ctx, time.Duration(flags.holdDuration))
+	if err != nil {
+		return err
+	}
+	if err = export.writeLines(ctx, isNew); err == nil && file != nil {
+		err = file.Sync()
+	}
+	isResumable := err != nil && file != nil && !errors.Is(err, client.ErrBelowGCThreshold)
+	if releaseHold(isResumable); isResumable {
+		return fmt.Errorf("%w; run the command again with --resume within %s", err, &flags.holdDuration)
+	} else if err != nil {
+		return err
+	}
+	return export.printSummary(file == nil)
+}
+
+// makeHeader fixes the export's timestamp by a first read, which also checks it and the permission.
+func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timestamp) error {
+	span := export.remaining
+	page, err := export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: timestamp, Limit: 1})
+	export.header = &exportHeader{
+		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
+		StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
+	}
+	return err
+}
+
+// loadProgress reads an interrupted export, and leaves file at the end of its last whole line. It
+// changes only a file that is an export of the same span.
+func (export *exporter) loadProgress(file *os.File, timestamp uint64) error {
+	reader, span := bufio.NewReaderSize(file, 1<<20), export.remaining
+	var offset int64
+	for lineNumber := 1; !export.isComplete; lineNumber++ {
+		text, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) && (export.header != nil || len(text) == 0) {
+			break
+		}
+		var line exportLine
+		if err == nil {
+			err = decodeJSONLine(text, &line)
+		}
+		if export.header == nil && line.Header == nil {
+			return errors.New("the file does not begin with the header of an export")
+		}
+		if err == nil {
+			err = export.loadLine(&line, span, timestamp)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		offset += int64(len(text))
+	}
+	if export.isComplete {
+		return nil
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return err
+	}
+	return file.Truncate(offset)
+}
+
+func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp uint64) error {
+	switch {
+	case export.header == nil:
+		export.header = line.Header
+		stored, err := line.Header.getSpan()
+		if err == nil && (!stored.Equal(span) || timestamp != 0 && timestamp != line.Header.ReadTimestamp) {
+			err = fmt.Errorf("the file is an export of %s at %d, which differs from the flags", export.app.formatSpan(stored), line.Header.ReadTimestamp)
+		}
+		return err
+	case line.Footer != nil:
+		export.isComplete = true
+		return nil
+	}
+	key, err := new(app).decodeData("key", line.Key, line.KeyHex)
+	if err == nil && !export.remaining.ContainsKey(key) {
+		err = errors.New("the key is out of order, so the file was edited")
+	}
+	export.remaining.Start = keyspan.GetSuccessor(key)
+	export.rowCount++
+	return err
+}
+
+// holdTimestamp sets the export's GC hold, and renews it until the returned function is called.
+// That function releases it, unless isKept is set.
+func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duration) (release func(isKept bool), err error) {
+	app := export.app
+	purges, err := app.connectPurges()
+	if err != nil {
+		return nil, err
+	}
+	setHold := func(ctx context.Context, duration time.Duration) error {
+		_, err := callFleet(ctx, app, purges.ChangeSettings, &pb.ChangePurgeSettingsRequest{
+			HoldId: export.header.HoldID, HoldTimestamp: export.header.ReadTimestamp, HoldSeconds: uint32(min(duration/time.Second, 1<<31)),
+		})
+		return err
+	}
+	if err := setHold(ctx, duration); err != nil {
+		if ctx.Err() != nil || getExitCode(err) == exitInvalidInput {
+			return nil, fmt.Errorf("--hold: %w", err)
+		}
+		app.printProgress("The export has no GC hold, so it must end within the cluster's --history: %v", err)
+		if getExitCode(err) == exitPermissionDenied {
+			return func(bool) {}, nil
+		}
+	}
+	// Renewals are not canceled in flight, so that none can follow the release.
+	ctx = context.WithoutCancel(ctx)
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(min(duration/4, time.Minute)):
+				_ = setHold(ctx, duration) // A read reports it if the hold lapses.
+			}
+		}
+	}()
+	return func(isKept bool) {
+		close(stop)
+		if <-stopped; isKept {
+			return
+		}
+		if err := setHold(ctx, 0); err != nil {
+			app.printProgress("The GC hold %s remains for up to %s: %v", export.header.HoldID, duration, err)
+		}
+	}, nil
+}
+
+func (export *exporter) writeLine(line *exportLine) error {
+	encoded, err := json.Marshal(line)
+	if err == nil {
+		_, err = export.output.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// writeLines completes the export. It requests each page while it encodes the one before.
+func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error {
+	if export.isComplete {
+		return nil
+	}
+	if needsHeader {
+		if err := errors.Join(export.writeLine(&exportLine{Header: export.header}), export.output.Flush()); err != nil {
+			return err
+		}
+	}
+	type result struct {
+		page client.Page
+		err  error
+	}
+	results := make(chan result, 1)
+	requestPage := func(span client.Span) {
+		options := client.ScanOptions{Timestamp: client.Timestamp(export.header.ReadTimestamp), Limit: exportPageRows}
+		export.cluster.ScanPageAsync(ctx, span, options, func(page client.Page, err error) { results <- result{page, err} })
+	}
+	hasMore, printTime := !export.remaining.IsEmpty(), time.Now()
+	if hasMore {
+		requestPage(toClientSpan(export.remaining))
+	}
+	for hasMore {
+		next := <-results
+		if next.err != nil {
+			return errors.Join(next.err, export.output.Flush())
+		}
+		if hasMore = next.page.HasMore; hasMore {
+			requestPage(next.page.Remaining)
+		}
+		for _, row := range next.page.Rows {
+			line := exportLine{Timestamp: uint64(row.Timestamp)}
+			line.Key, line.KeyHex = encodeExactly(row.Key)
+			line.Value, line.ValueHex = encodeExactly(row.Value)
+			if err := export.writeLine(&line); err != nil {
+				return err
+			}
+			export.rowCount++
+		}
+		if hasMore && time.Since(printTime) >= progressInterval {
+			printTime = time.Now()
+			export.app.printProgress("Exported %s, up to %.80s.", formatCount(export.rowCount, "row"),
+				export.app.formatData(bytes.TrimSuffix(next.page.Remaining.Start, []byte{0})))
+		}
+	}
+	return errors.Join(export.writeLine(&exportLine{Footer: &exportFooter{RowCount: export.rowCount}}), export.output.Flush())
+}
+
+func (export *exporter) printSummary(isOnStdout bool) error {
+	summary := fmt.Sprintf("Exported %s at %s.", formatCount(export.rowCount, "row"), formatTimestamp(export.header.ReadTimestamp))
+	if isOnStdout {
+		export.app.printProgress("%s", summary)
+		return nil
+	}
+	record := struct {
+		RowCount      uint64 `json:"row_count"`
+		ReadTimestamp uint64 `json:"read_timestamp,string"`
+	}{export.rowCount, export.header.ReadTimestamp}
+	return export.app.printResult(record, func(writer io.Writer) { printRow(writer, summary) })
+}

@@ -1,0 +1,316 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	purgePollInterval = 500 * time.Millisecond
+	receiptTimeout    = time.Second
+	// purgePageLength is the number of receipts in one response.
+	purgePageLength = 1000
+)
+
+func init() { registerCommand(groupData, newPurgeCommand) }
+
+func newPurgeCommand(app *app) *cobra.Command {
+	command := &cobra.Command{Use: "purge", Short: "Show the receipts of range deletes, and follow their erasure"}
+	command.AddCommand(newPurgeListCommand(app), newPurgeStatusCommand(app), newPurgeWaitCommand(app),
+		newPurgeSettingsCommand(app), newPurgeReleaseCommand(app))
+	return command
+}
+
+func (app *app) connectPurges() (pb.PurgesClient, error) {
+	connection, err := app.connect()
+	return pb.NewPurgesClient(connection), err
+}
+
+// waitForReceipt lets the next command of a script find a purge that has just committed. The purge
+// does not depend on the directory, so the wait is short and its failure is no error.
+func (app *app) waitForReceipt(ctx context.Context, purgeID string) {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	if purges, err := app.connectPurges(); err == nil {
+		_, _ = purges.GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID})
+	}
+}
+
+// spanRecord is the JSON form of a span. An empty bound means none.
+type spanRecord struct {
+	Start    string `json:"start"`
+	StartHex string `json:"start_hex,omitempty"`
+	End      string `json:"end"`
+	EndHex   string `json:"end_hex,omitempty"`
+}
+
+type delayRecord struct {
+	Reason  string   `json:"reason"`
+	Message string   `json:"message"`
+	NodeIDs []uint32 `json:"node_ids,omitempty"`
+}
+
+// purgeRecord is the JSON form of a receipt.
+type purgeRecord struct {
+	PurgeID         string        `json:"purge_id"`
+	Name            string        `json:"name"`
+	Principal       string        `json:"principal"`
+	Spans           []spanRecord  `json:"spans"`
+	Cutoff          uint64        `json:"cutoff,string"`
+	CommitTimestamp uint64        `json:"commit_timestamp,string"`
+	State           string        `json:"state"`
+	ErasureDeadline uint64        `json:"erasure_deadline,string"`
+	ErasedTimestamp uint64        `json:"erased_timestamp,string,omitempty"`
+	Delays          []delayRecord `json:"delays"`
+	// HasNewerRows is unset in a list, and if the spans cannot be read.
+	HasNewerRows *bool `json:"has_newer_rows,omitempty"`
+}
+
+func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
+	record := purgeRecord{
+		PurgeID: purge.Id, Name: purge.Name, Principal: purge.Principal, Cutoff: purge.Cutoff, CommitTimestamp: purge.CommitTimestamp,
+		State:           strings.ToLower(strings.TrimPrefix(purge.State.String(), "PURGE_STATE_")),
+		ErasureDeadline: purge.ErasureDeadline, ErasedTimestamp: purge.ErasedTimestamp, Delays: []delayRecord{},
+	}
+	for _, span := range purge.Spans {
+		var encoded spanRecord
+		encoded.Start, encoded.StartHex = app.encodeData(span.Start)
+		encoded.End, encoded.EndHex = app.encodeData(span.End)
+		record.Spans = append(record.Spans, encoded)
+	}
+	for _, delay := range purge.Delays {
+		reason := strings.ToLower(strings.TrimPrefix(delay.Reason.String(), "ERASURE_DELAY_REASON_"))
+		record.Delays = append(record.Delays, delayRecord{Reason: reason, Message: delay.Message, NodeIDs: delay.NodeIds})
+	}
+	return record
+}
+
+// formatLabel formats a name for a terminal, whatever --hex says.
+func formatLabel(text string) string {
+	if text == "" {
+		return "-"
+	}
+	return new(app).formatData([]byte(text))
+}
+
+func formatTime(timestamp uint64) string {
+	return client.Timestamp(timestamp).ToTime().Format(time.RFC3339)
+}
+
+// listPurgePages yields the pages of a listing. An error is yielded last.
+func (app *app) listPurgePages(ctx context.Context, purges pb.PurgesClient, request *pb.ListPurgesRequest) iter.Seq2[*pb.ListPurgesResponse, error] {
+	return func(yield func(*pb.ListPurgesResponse, error) bool) {
+		for {
+			page, err := callFleet(ctx, app, purges.ListPurges, request)
+			if !yield(page, err) || page.GetNextPageToken() == "" {
+				return
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+}
+
+func newPurgeListCommand(app *app) *cobra.Command {
+	var spans spanFlags
+	var since timestampFlag
+	var limit int
+	command := &cobra.Command{
+		Use:     "list [SPAN]",
+		Short:   "List purges, newest first",
+		Long:    "List purges, newest first. With a span, list those that overlap it.\n\n" + spanHelp,
+		Example: "  tidemark purge list --prefix acme/",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if limit <= 0 {
+				return newInputError("--limit is %d, expected at least 1", limit)
+			}
+			request := &pb.ListPurgesRequest{CommittedAfter: uint64(since), Limit: uint32(min(limit, purgePageLength))}
+			if !spans.isEmpty() {
+				span, err := spans.getSpan(app)
+				if err != nil {
+					return err
+				}
+				request.Span = pb.NewSpan(span)
+			}
+			return app.printPurgeList(command.Context(), request, limit)
+		},
+	}
+	spans.addTo(command)
+	command.Flags().Var(&since, "since", "list only the purges committed after this timestamp")
+	command.Flags().IntVar(&limit, "limit", 100, "list at most this many purges")
+	return command
+}
+
+func (app *app) printPurgeList(ctx context.Context, request *pb.ListPurgesRequest, limit int) error {
+	purges, err := app.connectPurges()
+	if err != nil {
+		return err
+	}
+	var listed []*pb.Purge
+	var hasMore bool
+	for page, err := range app.listPurgePages(ctx, purges, request) {
+		if err != nil {
+			return err
+		}
+		if listed = append(listed, page.Purges...); len(listed) >= limit {
+			listed, hasMore = listed[:limit], len(listed) > limit || page.NextPageToken != ""
+			break
+		}
+	}
+	records := make([]purgeRecord, len(listed))
+	for index, purge := range listed {
+		records[index] = app.makePurgeRecord(purge)
+	}
+	if hasMore && !app.isJSON() {
+		defer app.printProgress("Older purges exist; raise --limit to list them.")
+	}
+	return app.printResult(map[string]any{"purges": records, "has_more": hasMore}, func(writer io.Writer) {
+		printRow(writer, "ID", "COMMITTED", "STATE", "WAITS FOR", "NAME", "BY", "SPANS")
+		for index, record := range records {
+			var reasons []string
+			for _, delay := range record.Delays {
+				reasons = append(reasons, delay.Reason)
+			}
+			spans := app.formatSpan(listed[index].Spans[0].GetKeySpan())
+			if len(record.Spans) > 1 {
+				spans += fmt.Sprintf(" and %d more", len(record.Spans)-1)
+			}
+			printRow(writer, record.PurgeID, formatTime(record.CommitTimestamp), record.State, cmp.Or(strings.Join(reasons, ","), "-"),
+				formatLabel(record.Name), formatLabel(record.Principal), spans)
+		}
+	})
+}
+
+// makePurgeRequest takes reference as an ID if it has the form of one, and otherwise as a name.
+func makePurgeRequest(reference string) *pb.GetPurgeRequest {
+	if _, isID := shardpb.ParsePurgeID(reference); isID {
+		return &pb.GetPurgeRequest{Id: strings.ToLower(reference)}
+	}
+	return &pb.GetPurgeRequest{Name: reference}
+}
+
+func newPurgeStatusCommand(app *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status ID|NAME",
+		Short: "Show a purge's receipt, and what delays its erasure",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			purges, err := app.connectPurges()
+			if err != nil {
+				return err
+			}
+			purge, err := callFleet(command.Context(), app, purges.GetPurge, makePurgeRequest(arguments[0]))
+			if err != nil {
+				return err
+			}
+			return app.printPurge(command.Context(), purge)
+		},
+	}
+}
+
+func (app *app) printPurge(ctx context.Context, purge *pb.Purge) error {
+	record, newerRows := app.makePurgeRecord(purge), "none"
+	newer, err := app.findNewerRow(ctx, purge)
+	if err != nil {
+		newerRows = fmt.Sprintf("unknown (%v)", err)
+	} else if record.HasNewerRows = new(newer != nil); newer != nil {
+		newerRows = fmt.Sprintf("yes, such as %s, written at %s", app.formatData(newer.Key), formatTimestamp(newer.Timestamp))
+	}
+	return app.printResult(record, func(writer io.Writer) {
+		printRow(writer, "Purge ID:", record.PurgeID)
+		printRow(writer, "Name:", formatLabel(record.Name))
+		printRow(writer, "By:", formatLabel(record.Principal))
+		for _, span := range purge.Spans {
+			printRow(writer, "Span:", app.formatSpan(span.GetKeySpan()))
+		}
+		printRow(writer, "Cutoff:", formatTimestamp(record.Cutoff))
+		printRow(writer, "Committed at:", formatTimestamp(record.CommitTimestamp))
+		switch {
+		case purge.State == pb.PurgeState_PURGE_STATE_ERASED:
+			printRow(writer, "State:", "erased from every disk by "+formatTime(record.ErasedTimestamp))
+		case client.NewTimestamp(time.Now()) > client.Timestamp(record.ErasureDeadline):
+			printRow(writer, "State:", "committed; erasure is overdue since "+formatTime(record.ErasureDeadline))
+		default:
+			printRow(writer, "State:", "committed; erasure is due by "+formatTime(record.ErasureDeadline))
+		}
+		for _, delay := range record.Delays {
+			printRow(writer, "Delay:", delay.Message)
+		}
+		printRow(writer, "Newer rows:", newerRows)
+	})
+}
+
+// findNewerRow returns a row of the purge's spans, or nil. By the rule, any such row is above the cutoff.
+func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row, error) {
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, span := range purge.Spans {
+		for row, err := range cluster.Scan(ctx, toClientSpan(span.GetKeySpan()), client.ScanOptions{Limit: 1}).All() {
+			return &row, err
+		}
+	}
+	return nil, nil
+}
+
+func newPurgeWaitCommand(app *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "wait ID|NAME",
+		Short: "Wait until a purge is erased from every disk",
+		Long: "Wait until a purge is erased from every disk, which can take the whole erasure deadline.\n" +
+			"It waits through outages, without a time limit unless --timeout is given.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx := command.Context()
+			if command.Flags().Changed("timeout") {
+				var cancel context.CancelFunc
+				ctx, cancel = app.newRequestContext(ctx)
+				defer cancel()
+			}
+			purge, err := app.waitForErasure(ctx, makePurgeRequest(arguments[0]))
+			if err != nil {
+				return err
+			}
+			return app.printPurge(command.Context(), purge)
+		},
+	}
+}
+
+// waitForErasure prints each change of the delays. After one answer, it retries while the cluster is unavailable.
+func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
+	purges, err := app.connectPurges()
+	if err != nil {
+		return nil, err
+	}
+	for printed := ""; ; {
+		purge, err := callFleet(ctx, app, purges.GetPurge, request)
+		if purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED || err != nil && (printed == "" || ctx.Err() == nil && getExitCode(err) != exitUnavailable) {
+			return purge, err
+		}
+		var messages []string
+		for _, delay := range purge.GetDelays() {
+			messages = append(messages, delay.Message)
+		}
+		if current := cmp.Or(strings.Join(messages, "; "), "the cluster is unavailable"); current != printed && ctx.Err() == nil {
+			printed = current
+			app.printProgress("Not erased yet: %s.", current)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the purge is not erased yet: %s: %w", printed, ctx.Err())
+		case <-time.After(purgePollInterval):
+		}
+	}
+}

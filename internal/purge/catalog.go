@@ -1,0 +1,234 @@
+package purge
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	defaultListLength = 100
+	maxListLength     = 10_000
+	// maxListBytes ends a page of receipts early.
+	maxListBytes = 2 << 20
+	// readConcurrency bounds the reads that one request has in flight.
+	readConcurrency = 16
+)
+
+// ServeFunc runs one request and waits for it. A failed request returns its *pb.Error.
+type ServeFunc func(context.Context, *pb.Request) (*pb.Response, error)
+
+// Catalog reads receipts and runs named purges. It blocks, and is safe for concurrent use.
+// The purges that it returns lack what Progress.DescribeErasure adds.
+type Catalog struct {
+	// ServeDirectory serves the directory shard's key space, and ServeData that of the data shards.
+	ServeDirectory, ServeData ServeFunc
+}
+
+func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error) {
+	response, err := catalog.ServeDirectory(ctx, &pb.Request{Get: &pb.GetRequest{Key: []byte(key)}})
+	return response.GetGet().GetRow(), err
+}
+
+// scanRows yields the latest rows of span, page by page. An error is yielded last.
+func (catalog *Catalog) scanRows(ctx context.Context, span keyspan.Span, reverse bool, pageLength int) iter.Seq2[*pb.Row, error] {
+	return func(yield func(*pb.Row, error) bool) {
+		for remaining := pb.NewSpan(span); remaining != nil && !span.IsEmpty(); {
+			var page pb.ScanResponse
+			response, err := catalog.ServeDirectory(ctx, &pb.Request{Scan: &pb.ScanRequest{Span: remaining, Reverse: reverse, Limit: uint32(pageLength)}})
+			if err == nil {
+				err = page.UnmarshalVT(response.Scan.EncodedRows)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, row := range page.Rows {
+				if !yield(row, nil) {
+					return
+				}
+			}
+			remaining = response.Scan.RemainingSpan
+		}
+	}
+}
+
+// scanReceipts yields the complete receipts whose rows lie in span, newest first.
+func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pageLength int) iter.Seq2[*pb.Purge, error] {
+	return func(yield func(*pb.Purge, error) bool) {
+		purge := new(pb.Purge)
+		for row, err := range catalog.scanRows(ctx, span, true, pageLength) {
+			var part shardpb.Receipt
+			if err == nil {
+				err = part.UnmarshalVT(row.Value)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if purgeID := getPurgeID(row.Key); purgeID != purge.Id {
+				purge = &pb.Purge{Id: purgeID, Name: part.Name, Principal: part.Principal, Cutoff: part.Cutoff, CommitTimestamp: part.CommitTimestamp}
+			}
+			purge.Spans = append(part.Spans, purge.Spans...)
+			if bytes.HasSuffix(row.Key, []byte("/0000")) && !yield(purge, nil) {
+				return
+			}
+		}
+	}
+}
+
+// FindByID returns the purge with a well-formed ID, or nil if the directory has no such receipt.
+func (catalog *Catalog) FindByID(ctx context.Context, purgeID string) (*pb.Purge, error) {
+	for purge, err := range catalog.scanReceipts(ctx, makePrefixSpan(receiptPrefix+purgeID+"/"), 0) {
+		return purge, err
+	}
+	return nil, nil
+}
+
+// FindByName returns the purge with the given name, or nil.
+func (catalog *Catalog) FindByName(ctx context.Context, name string) (*pb.Purge, error) {
+	row, err := catalog.getRow(ctx, namePrefix+name)
+	if row == nil {
+		return nil, err
+	}
+	return catalog.FindByID(ctx, string(row.Value))
+}
+
+// IsClaimed reports whether a write with the given name has begun.
+func (catalog *Catalog) IsClaimed(ctx context.Context, name string) (bool, error) {
+	row, err := catalog.getRow(ctx, claimPrefix+name)
+	return row != nil, err
+}
+
+// FindErasureTime returns when the watermark was first recorded at or above commit, or zero.
+func (catalog *Catalog) FindErasureTime(ctx context.Context, commit hlc.Timestamp) (hlc.Timestamp, error) {
+	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(markPrefix, commit-1), false, 1) {
+		return hlc.Timestamp(mark.GetTimestamp()), err
+	}
+	return 0, nil
+}
+
+// List returns one page of receipts, newest first. The request's span is valid or unset.
+func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
+	limit := int(min(cmp.Or(request.Limit, defaultListLength), maxListLength))
+	// The page holds purge IDs in ids, which is empty or lacks an upper bound as a key span does.
+	ids := keyspan.Span{Start: makeSpanAfter("", hlc.Timestamp(request.CommittedAfter)).Start, End: []byte(request.PageToken)}
+	purges := catalog.scanReceipts(ctx, addPrefix(receiptPrefix, ids), limit+1)
+	span := request.Span.GetKeySpan()
+	if len(getCoveringPrefix(span)) > 0 {
+		purges = catalog.searchReceipts(ctx, span, ids, limit)
+	}
+	response, pageBytes := new(pb.ListPurgesResponse), 0
+	for purge, err := range purges {
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(purge.Spans, func(deleted *pb.Span) bool { return deleted.GetKeySpan().Overlaps(span) }) {
+			continue
+		}
+		if len(response.Purges) == limit || pageBytes >= maxListBytes {
+			response.NextPageToken = response.Purges[len(response.Purges)-1].Id
+			break
+		}
+		response.Purges, pageBytes = append(response.Purges, purge), pageBytes+purge.SizeVT()
+	}
+	// This is read last, so that it covers the rows that expired during the scan.
+	expired, err := catalog.getRow(ctx, expiredKey)
+	response.ExpiredThrough = uint64(parseTimestamp(expired.GetValue()))
+	return response, err
+}
+
+// addPrefix returns the keys that are prefix followed by a key of span.
+func addPrefix(prefix string, span keyspan.Span) keyspan.Span {
+	result := keyspan.Span{Start: append([]byte(prefix), span.Start...), End: append([]byte(prefix), span.End...)}
+	if span.IsUnbounded() {
+		result.End = makePrefixSpan(prefix).End
+	}
+	return result
+}
+
+// searchReceipts yields, newest first, the receipts in ids whose span rows overlap span.
+func (catalog *Catalog) searchReceipts(ctx context.Context, span, ids keyspan.Span, limit int) iter.Seq2[*pb.Purge, error] {
+	return func(yield func(*pb.Purge, error) bool) {
+		for {
+			candidates, err := catalog.findCandidates(ctx, span, ids, limit+1)
+			purges := make([]*pb.Purge, len(candidates))
+			var group errgroup.Group
+			group.SetLimit(readConcurrency)
+			for index, purgeID := range candidates {
+				group.Go(func() (err error) {
+					purges[index], err = catalog.FindByID(ctx, purgeID)
+					return err
+				})
+			}
+			if err = cmp.Or(err, group.Wait()); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, purge := range purges {
+				if purge != nil && !yield(purge, nil) {
+					return
+				}
+			}
+			if len(candidates) <= limit {
+				return
+			}
+			ids.End = []byte(candidates[limit])
+		}
+	}
+}
+
+// findCandidates returns, in descending order, the count highest IDs in ids that have a span row
+// which overlaps span. It reads the rows of each shorter covering prefix, and of all longer ones.
+func (catalog *Catalog) findCandidates(ctx context.Context, span, ids keyspan.Span, count int) ([]string, error) {
+	keepHighest := func(purgeIDs []string) []string {
+		slices.SortFunc(purgeIDs, func(left, right string) int { return strings.Compare(right, left) })
+		purgeIDs = slices.Compact(purgeIDs)
+		return purgeIDs[:min(len(purgeIDs), count)]
+	}
+	prefix := getCoveringPrefix(span)
+	found := make([][]string, len(prefix)+1)
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for length := range found {
+		group.Go(func() error {
+			rowSpan, isOrdered := makePrefixSpan(fmt.Sprintf("%s%x", spanPrefix, prefix)), length < len(prefix)
+			if isOrdered {
+				rowSpan = addPrefix(fmt.Sprintf("%s%x/", spanPrefix, prefix[:length]), ids)
+			}
+			for row, err := range catalog.scanRows(ctx, rowSpan, true, 0) {
+				var hull pb.Span
+				if err == nil {
+					err = hull.UnmarshalVT(row.Value)
+				}
+				if err != nil {
+					return err
+				}
+				if purgeID := getPurgeID(row.Key); ids.ContainsKey([]byte(purgeID)) && hull.GetKeySpan().Overlaps(span) {
+					found[length] = append(found[length], purgeID)
+				}
+				if len(found[length]) >= 2*count {
+					if found[length] = keepHighest(found[length]); isOrdered && len(found[length]) == count {
+						break
+					}
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return keepHighest(slices.Concat(found...)), nil
+}

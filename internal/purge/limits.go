@@ -1,0 +1,221 @@
+package purge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+const (
+	// sizeTimeout and countTimeout bound one replica's answer to the two kinds of MeasureRequest.
+	sizeTimeout  = time.Second
+	countTimeout = 20 * time.Second
+
+	overrideAdvice = "check the spans, or set allow_large (--allow-large)"
+)
+
+var measureMethod = rpc.NewMethod[purgepb.MeasureRequest, purgepb.MeasureResponse](96)
+
+// shardPart is what a purge covers of one shard.
+type shardPart struct {
+	route *pb.Route
+	spans []*pb.Span
+}
+
+// ServeWithinLimits passes a write that has range deletes to serve, unless it exceeds the limits.
+// It uses only cached settings and routes, so it works while the directory is down.
+func (service *Service) ServeWithinLimits(request *pb.Request, respond store.Responder, serve func(*pb.Request, store.Responder)) {
+	write := request.Write
+	if write.Purge.GetAllowLarge() {
+		serve(request, respond)
+		return
+	}
+	finish := func(failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+		} else {
+			serve(request, respond)
+		}
+	}
+	if write.Cutoff != 0 {
+		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), finish)
+		return
+	}
+	// The cutoff comes first, so that the time spent on measuring does not raise it.
+	service.options.Coordinator.Serve(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: write.RangeDeletes}}, func(response *pb.Response) {
+		if response.Error != nil {
+			respond(response)
+			return
+		}
+		request = &pb.Request{Write: copyWrite(write, write.Id, write.LowestUnansweredSequence, response.GetTimestamp.Timestamp)}
+		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(request.Write.Cutoff), finish)
+	})
+}
+
+func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
+	return &pb.WriteRequest{
+		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff,
+		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
+	}
+}
+
+// CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
+// many bytes. It tries three bounds of increasing cost, and stops at the first that is within the
+// limit: the split size of each shard, the stored size of each shard, and the covered rows.
+func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	settings := service.settings
+	refuse := func(format string, arguments ...any) {
+		service.stats.RefusedCount++
+		done(newInvalidError(format, arguments...))
+	}
+	parts := service.divideByShard(spans)
+	switch {
+	case len(parts) > int(settings.MaxShardCount):
+		refuse("the purge overlaps %d shards, above the limit of %d; %s", len(parts), settings.MaxShardCount, overrideAdvice)
+		return
+	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
+		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", service.options.NodeID))
+		return
+	case uint64(len(parts)) <= settings.MaxBytes/service.options.SplitBytes:
+		done(nil)
+		return
+	}
+	service.stats.MeasuredCount++
+	service.measureParts(parts, cutoff, 0, func(storedBytes uint64, failure *pb.Error) {
+		if failure != nil || storedBytes <= settings.MaxBytes {
+			done(failure)
+			return
+		}
+		service.measureParts(parts, cutoff, settings.MaxBytes, func(coveredBytes uint64, failure *pb.Error) {
+			if coveredBytes > settings.MaxBytes {
+				refuse("the purge removes at least %d bytes, above the limit of %d (%s); %s", coveredBytes, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
+			} else {
+				done(failure)
+			}
+		})
+	})
+}
+
+func (service *Service) divideByShard(spans []*pb.Span) (parts []shardPart) {
+	for _, span := range mergeSpans(spans) {
+		for _, segment := range service.options.Routes.GetSegments(span.GetKeySpan()) {
+			if len(parts) == 0 || parts[len(parts)-1].route != segment.Route {
+				parts = append(parts, shardPart{route: segment.Route})
+			}
+			last := &parts[len(parts)-1]
+			last.spans = append(last.spans, pb.NewSpan(span.GetKeySpan().Intersect(segment.Span)))
+		}
+	}
+	return parts
+}
+
+// measureParts adds up one replica's answer for each part.
+func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(uint64, *pb.Error)) {
+	var totalBytes uint64
+	var lastFailure *pb.Error
+	remainingCount := len(parts)
+	for _, part := range parts {
+		candidates := []identity.NodeID{identity.NodeID(part.route.LeaderNodeId)}
+		for _, replica := range part.route.Shard.Replicas {
+			if replica.IsVoter() && replica.GetNode() != candidates[0] {
+				candidates = append(candidates, replica.GetNode())
+			}
+		}
+		if candidates[0] == 0 {
+			candidates = candidates[1:]
+		}
+		request := &purgepb.MeasureRequest{ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes}
+		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
+			if totalBytes += response.ByteCount; response.Error != nil {
+				lastFailure = response.Error
+			}
+			if remainingCount--; remainingCount == 0 {
+				done(totalBytes, lastFailure)
+			}
+		})
+	}
+}
+
+// measurePart asks each of candidates in turn, until one answers.
+func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates []identity.NodeID, done func(*purgepb.MeasureResponse)) {
+	timeout := sizeTimeout
+	if request.LimitBytes > 0 {
+		timeout = countTimeout
+	}
+	measureMethod.Call(service.options.Endpoint, candidates[0], request, timeout, func(response *purgepb.MeasureResponse, err error) {
+		if err == nil && response.Error != nil && response.Error.Code != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+			err = response.Error
+		}
+		switch {
+		case err == nil:
+			done(response)
+		case len(candidates) > 1:
+			service.measurePart(request, candidates[1:], done)
+		default:
+			done(&purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge on shard %d: %v", request.ShardId, err)})
+		}
+	})
+}
+
+func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.MeasureRequest, respond func(*purgepb.MeasureResponse)) {
+	options, cutoff := &service.options, hlc.Timestamp(request.Cutoff)
+	options.Store.WaitForTimestamp(identity.ShardID(request.ShardId), getHull(request.Spans), cutoff, func(machine *shard.Machine, failure *pb.Error) {
+		if failure != nil {
+			respond(&purgepb.MeasureResponse{Error: failure})
+			return
+		}
+		if request.LimitBytes == 0 {
+			stats := machine.GetTree().GetStats()
+			respond(&purgepb.MeasureResponse{ByteCount: uint64(stats.TableBytes + stats.BufferBytes)})
+			return
+		}
+		options.Executor.Submit(env.TaskBackground, func() {
+			byteCount, err := countCoveredBytes(machine, request)
+			options.Loop.Post(func() {
+				response := &purgepb.MeasureResponse{ByteCount: byteCount}
+				if err != nil {
+					response = &purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
+				}
+				respond(response)
+			})
+		})
+	})
+}
+
+// countCoveredBytes does not wait for prepared writes, which change the size by little.
+func countCoveredBytes(machine *shard.Machine, request *purgepb.MeasureRequest) (byteCount uint64, err error) {
+	view := machine.GetTree().AcquireView()
+	if view == nil {
+		return 0, lsm.ErrClosed
+	}
+	defer view.Release()
+	for _, span := range request.Spans {
+		if part := span.GetKeySpan().Intersect(view.GetSpan()); err == nil && !part.IsEmpty() && byteCount <= request.LimitBytes {
+			err = view.Scan(part, machine.GetState().HighestTimestamp, false, func(key, value []byte, timestamp hlc.Timestamp) bool {
+				if tombstone.CoversVersion(hlc.Timestamp(request.Cutoff), timestamp) {
+					byteCount += uint64(len(key) + len(value))
+				}
+				return byteCount <= request.LimitBytes
+			})
+		}
+	}
+	return byteCount, err
+}
+
+// getHull returns the smallest span that contains one or more sorted, disjoint spans.
+func getHull(spans []*pb.Span) keyspan.Span {
+	return keyspan.Span{Start: spans[0].Start, End: spans[len(spans)-1].End}
+}

@@ -1,0 +1,87 @@
+package purge
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The rows of the directory shard, as specified in docs/formats/receipts.md. Each is written at or
+// after its purge's first attempt, so one range delete over rowPrefix expires them all by age.
+const (
+	rowPrefix     = "purge/"
+	receiptPrefix = rowPrefix + "receipt/" // PURGE_ID/PART: shardpb.Receipt, with some of the spans
+	spanPrefix    = rowPrefix + "span/"    // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
+	namePrefix    = rowPrefix + "name/"    // NAME: the purge ID
+	claimPrefix   = rowPrefix + "claim/"   // NAME: purgepb.Claim
+	markPrefix    = rowPrefix + "erased/"  // WATERMARK: empty; the row's timestamp says when it was reached
+	expiredKey    = rowPrefix + "expired"  // The watermark through which rows were removed.
+
+	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
+	maxPartBytes = 256 << 10
+	// maxIndexedPrefixBytes bounds the number of scans in a search by span.
+	maxIndexedPrefixBytes = 32
+)
+
+// formatTimestamp returns text that sorts as timestamps do, and begins the IDs of the purges committed at timestamp.
+func formatTimestamp(timestamp hlc.Timestamp) string { return fmt.Sprintf("%016x", uint64(timestamp)) }
+
+// parseTimestamp reverses formatTimestamp, and returns zero for empty text.
+func parseTimestamp(text []byte) hlc.Timestamp {
+	value, _ := strconv.ParseUint(string(text), 16, 64)
+	return hlc.Timestamp(value)
+}
+
+func makePrefixSpan(prefix string) keyspan.Span { return keyspan.FromPrefix([]byte(prefix)) }
+
+// makeSpanAfter returns the keys under prefix whose timestamp is above the given one.
+func makeSpanAfter(prefix string, timestamp hlc.Timestamp) keyspan.Span {
+	return keyspan.Span{Start: makePrefixSpan(prefix + formatTimestamp(timestamp)).End, End: makePrefixSpan(prefix).End}
+}
+
+// getCoveringPrefix returns the longest prefix, up to maxIndexedPrefixBytes, of every key in span.
+// If two spans overlap, the covering prefix of one is a prefix of the other's.
+func getCoveringPrefix(span keyspan.Span) []byte {
+	length := min(len(span.Start), maxIndexedPrefixBytes)
+	for !keyspan.FromPrefix(span.Start[:length]).ContainsSpan(span) {
+		length--
+	}
+	return span.Start[:length]
+}
+
+// getPurgeID returns the purge ID in the key of a receipt row or a span row.
+func getPurgeID(key []byte) string {
+	segments := strings.Split(string(key), "/")
+	return segments[len(segments)-2]
+}
+
+// makeReceiptRows returns the rows of receipt. Part 0 comes last, so a receipt that has it is complete.
+func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
+	purgeID := receipt.GetPurgeID()
+	var parts [][]*pb.Span
+	partBytes := maxPartBytes
+	for _, span := range mergeSpans(receipt.Spans) {
+		if partBytes >= maxPartBytes {
+			parts, partBytes = append(parts, nil), 0
+		}
+		parts[len(parts)-1], partBytes = append(parts[len(parts)-1], span), partBytes+span.SizeVT()
+	}
+	for number := len(parts) - 1; number >= 0; number-- {
+		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getHull(parts[number])
+		part := &shardpb.Receipt{
+			Id: receipt.Id, Spans: parts[number], Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name, Principal: receipt.Principal,
+		}
+		rows = append(rows,
+			&pb.Mutation{Key: fmt.Appendf(nil, "%s%x/%s", spanPrefix, getCoveringPrefix(hull), suffix), Value: mustMarshal(pb.NewSpan(hull))},
+			&pb.Mutation{Key: []byte(receiptPrefix + suffix), Value: mustMarshal(part)})
+	}
+	if receipt.Name != "" {
+		rows = append(rows, &pb.Mutation{Key: []byte(namePrefix + receipt.Name), Value: []byte(purgeID)})
+	}
+	return rows
+}

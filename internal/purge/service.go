@@ -1,0 +1,109 @@
+// Package purge implements what surrounds a range delete: its limits, its receipt and name, the
+// report of its erasure, and the GC holds that delay it.
+//
+// Service runs on every node's loop. Catalog blocks, and serves operators' requests.
+package purge
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// Options configures a Service.
+type Options struct {
+	NodeID identity.NodeID
+	// History and ErasureDeadline are those of the store, and SplitBytes that of the directory.
+	History, ErasureDeadline time.Duration
+	SplitBytes               uint64
+
+	Loop        env.Loop
+	Executor    env.Executor
+	Clock       *hlc.Clock
+	Endpoint    *rpc.Endpoint
+	Store       *store.Store
+	Coordinator *coordinator.Coordinator
+	Directory   *directory.Directory
+	Routes      *routing.Cache
+	Logger      *slog.Logger
+}
+
+// Stats describes a node's purge service.
+type Stats struct {
+	PublishedReceiptCount, MeasuredCount, RefusedCount uint64
+	// UnpublishedReceiptCount covers the shards that the node leads.
+	UnpublishedReceiptCount, HoldCount int
+}
+
+// Service is one node's part of the purge features. It belongs to the node's loop.
+type Service struct {
+	options Options
+	// settings is immutable, and has its defaults filled in.
+	settings  *pb.PurgeSettings
+	holdTimer env.Timer
+	publisher publisher
+	// markedThrough is the last erasure watermark that this node recorded.
+	markedThrough hlc.Timestamp
+	stats         Stats
+}
+
+// New returns a service that observes options.Store. It is called before the loop runs.
+func New(options Options) *Service {
+	options.SplitBytes = cmp.Or(options.SplitBytes, directory.DefaultSplitBytes)
+	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{})}
+	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
+	measureMethod.Handle(options.Endpoint, service.handleMeasure)
+	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
+	options.Loop.Post(func() {
+		options.Directory.WatchSetting(settingName, service.observeSettings)
+		service.scheduleRetention()
+	})
+	return service
+}
+
+// GetStats returns the current counters.
+func (service *Service) GetStats() Stats {
+	stats := service.stats
+	stats.HoldCount = len(service.GetSettings().Holds)
+	for _, shard := range service.publisher.shards {
+		stats.UnpublishedReceiptCount += len(shard.receipts)
+	}
+	return stats
+}
+
+// mergeSpans returns the keys of validated spans as sorted, disjoint spans.
+func mergeSpans(spans []*pb.Span) []*pb.Span {
+	converted := make([]keyspan.Span, len(spans))
+	for index, span := range spans {
+		converted[index] = span.GetKeySpan()
+	}
+	var merged []*pb.Span
+	for _, span := range keyspan.Merge(converted) {
+		merged = append(merged, pb.NewSpan(span))
+	}
+	return merged
+}
+
+func newInvalidError(format string, arguments ...any) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+// mustMarshal encodes a message that the program built, which cannot fail.
+func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}

@@ -1,0 +1,204 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	// namedPurgeTimeout bounds one attempt of a named purge.
+	namedPurgeTimeout = time.Minute
+	// GetPurge waits up to publicationTimeout for a receipt that may be on its way to the directory.
+	publicationTimeout, publicationPollInterval = 3 * time.Second, 20 * time.Millisecond
+)
+
+func init() {
+	registerService(func(server *Server) {
+		serve := server.serve
+		service := &purgeService{server: server, catalog: server.newPurgeCatalog(serve)}
+		server.serve = func(request *pb.Request, respond func(*pb.Response)) {
+			if request.Write.GetPurge().GetName() == "" {
+				serve(request, respond)
+			} else {
+				go func() { respond(service.writeNamed(request.Write)) }() // The request budget bounds these goroutines.
+			}
+		}
+		pb.RegisterPurgesServer(server.grpcServer, service)
+	})
+}
+
+// purgeService reports on purges. A caller below the monitor level sees only the spans that it
+// may read or range-delete.
+type purgeService struct {
+	pb.UnimplementedPurgesServer
+	server  *Server
+	catalog *purge.Catalog
+}
+
+func (server *Server) newPurgeCatalog(serveData func(*pb.Request, func(*pb.Response))) *purge.Catalog {
+	makeBlocking := func(serve func(*pb.Request, func(*pb.Response))) purge.ServeFunc {
+		return func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+				serve(request, func(response *pb.Response) { done(response, response.Error) })
+			})
+		}
+	}
+	return &purge.Catalog{ServeDirectory: makeBlocking(server.node.Coordinator.ServeDirectory), ServeData: makeBlocking(serveData)}
+}
+
+func (service *purgeService) writeNamed(write *pb.WriteRequest) *pb.Response {
+	ctx, cancel := context.WithTimeout(context.Background(), namedPurgeTimeout)
+	defer cancel()
+	response, err := service.catalog.WriteNamed(ctx, write)
+	failure, isFailure := errors.AsType[*pb.Error](err)
+	if err != nil && !isFailure {
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the purge named %q did not finish: %v", write.Purge.Name, err)
+	}
+	return &pb.Response{Write: response, Error: failure}
+}
+
+func (service *purgeService) isMonitor(ctx context.Context) bool {
+	return service.server.authorizeMethod(getCaller(ctx), pb.Purges_GetSettings_FullMethodName) == nil
+}
+
+// authorizeSpans fails unless the caller may read or range-delete all of spans.
+func (service *purgeService) authorizeSpans(ctx context.Context, spans ...*pb.Span) *pb.Error {
+	if service.isMonitor(ctx) {
+		return nil
+	}
+	return service.server.authorizer.AuthorizeRequest(getCaller(ctx), &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}})
+}
+
+func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
+	if _, isWellFormed := shardpb.ParsePurgeID(request.Id); request.Id != "" && !isWellFormed {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id is %.64q, expected a purge ID such as 18f3a9c2d4e5b607-1a2b3c4d", request.Id)
+	}
+	if (request.Id == "") == (request.Name == "") || len(request.Name) > pb.MaxPurgeNameBytes {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id has %d bytes and name has %d, expected either an ID or a name of up to %d bytes",
+			len(request.Id), len(request.Name), pb.MaxPurgeNameBytes)
+	}
+	found, err := service.waitForReceipt(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if service.authorizeSpans(ctx, found.Spans...) != nil { // The authorizer's message would reveal the spans.
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q may not read or range-delete all spans of the purge", getCaller(ctx).Name)
+	}
+	if err := service.server.describeErasure(ctx, found); err != nil || found.State != pb.PurgeState_PURGE_STATE_ERASED {
+		return found, err
+	}
+	erased, err := service.catalog.FindErasureTime(ctx, hlc.Timestamp(found.CommitTimestamp))
+	if erased == 0 {
+		erased = hlc.FromTime(time.Now())
+	}
+	found.ErasedTimestamp = uint64(erased)
+	return found, err
+}
+
+// waitForReceipt returns a purge or an error. It waits only if the purge is recent or its name is claimed.
+func (service *purgeService) waitForReceipt(ctx context.Context, request *pb.GetPurgeRequest) (found *pb.Purge, err error) {
+	commit, _ := shardpb.ParsePurgeID(request.Id)
+	mayArrive := time.Since(commit.ToTime()).Abs() < time.Minute
+	for deadline := time.Now().Add(publicationTimeout); ; time.Sleep(publicationPollInterval) {
+		if request.Id != "" {
+			found, err = service.catalog.FindByID(ctx, request.Id)
+		} else if mayArrive, err = service.catalog.IsClaimed(ctx, request.Name); err == nil {
+			found, err = service.catalog.FindByName(ctx, request.Name)
+		}
+		if found != nil || err != nil {
+			return found, err
+		}
+		if !mayArrive || time.Now().After(deadline) {
+			return nil, status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge did not commit, or its receipt has expired", request.Id+request.Name)
+		}
+	}
+}
+
+func (server *Server) describeErasure(ctx context.Context, purges ...*pb.Purge) error {
+	progress, err := callOnLoop(ctx, server, func(done func(*purge.Progress, *pb.Error)) {
+		server.node.Purges.GetProgress(func(progress *purge.Progress) { done(progress, nil) })
+	})
+	if err != nil {
+		return err
+	}
+	for _, described := range purges {
+		progress.DescribeErasure(described)
+	}
+	return nil
+}
+
+func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPurgesRequest) (*pb.ListPurgesResponse, error) {
+	if failure := request.Span.Validate("span"); request.Span != nil && failure != nil {
+		return nil, failure
+	}
+	if _, isWellFormed := shardpb.ParsePurgeID(request.PageToken); request.PageToken != "" && !isWellFormed {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is %.64q, expected the next_page_token of a response", request.PageToken)
+	}
+	span := request.Span.GetKeySpan()
+	if failure := service.authorizeSpans(ctx, pb.NewSpan(span)); failure != nil {
+		return nil, failure
+	}
+	response, err := service.catalog.List(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if !service.isMonitor(ctx) {
+		for _, listed := range response.Purges {
+			if service.authorizeSpans(ctx, listed.Spans...) != nil {
+				listed.Name, listed.Spans = "", shardpb.ClipWrite(&pb.WriteRequest{RangeDeletes: listed.Spans}, span).RangeDeletes
+			}
+		}
+	}
+	return response, service.server.describeErasure(ctx, response.Purges...)
+}
+
+// listRecentPurges returns up to limit purges, newest first, without authorization.
+func (server *Server) listRecentPurges(ctx context.Context, limit int) ([]*pb.Purge, error) {
+	response, err := server.newPurgeCatalog(nil).List(ctx, &pb.ListPurgesRequest{Limit: uint32(limit)})
+	if err != nil {
+		return nil, err
+	}
+	return response.Purges, server.describeErasure(ctx, response.Purges...)
+}
+
+func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPurgeRequest) (*pb.CheckPurgeResponse, error) {
+	if failure := (&pb.WriteRequest{RangeDeletes: request.Spans, Cutoff: request.Cutoff}).Validate(); failure != nil {
+		return nil, failure
+	}
+	if request.Cutoff == 0 {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0, expected the result of GetTimestamp or an earlier timestamp")
+	}
+	if failure := service.authorizeSpans(ctx, request.Spans...); failure != nil {
+		return nil, failure
+	}
+	return callOnLoop(ctx, service.server, func(done func(*pb.CheckPurgeResponse, *pb.Error)) {
+		service.server.node.Purges.CheckLimits(request.Spans, hlc.Timestamp(request.Cutoff), func(failure *pb.Error) { done(&pb.CheckPurgeResponse{}, failure) })
+	})
+}
+
+func (service *purgeService) GetSettings(ctx context.Context, _ *pb.GetPurgeSettingsRequest) (*pb.PurgeSettings, error) {
+	node := service.server.node
+	return callOnLoop(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
+		node.Directory.Sync(func(failure *pb.Error) { done(node.Purges.GetSettings(), failure) })
+	})
+}
+
+func (service *purgeService) ChangeSettings(ctx context.Context, change *pb.ChangePurgeSettingsRequest) (*pb.PurgeSettings, error) {
+	principal := getCaller(ctx).Name
+	settings, err := callOnLoop(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
+		service.server.node.Purges.ChangeSettings(change, principal, done)
+	})
+	if err == nil {
+		service.server.logger.Info("purge settings changed", "change", change.String(), "by", principal)
+	}
+	return settings, err
+}
