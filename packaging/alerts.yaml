@@ -48,6 +48,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s away from its peers'."
+      - alert: TidemarkCertificateExpiring
+        expr: tidemark_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 21 days."
       - alert: TidemarkOverloaded
         expr: sum by (job, instance) (rate(tidemark_request_errors_total{code="overloaded"}[5m])) > 1
         for: 10m

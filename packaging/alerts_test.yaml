@@ -13,6 +13,7 @@ tests:
       - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="b"}', values: 100x60}
       - {series: 'tidemark_disk_stalled{job="tidemark",instance="b"}', values: 0x30 1x30}
       - {series: 'tidemark_corrupt_replicas_total{job="tidemark",instance="b"}', values: 0x30 1x30}
+      - {series: 'tidemark_certificate_expiry_timestamp_seconds{job="tidemark",instance="b"}', values: 1816400x60}
       - {series: 'tidemark_clock_offset_seconds{job="tidemark",instance="b"}', values: 0.01x30 -0.3x30}
       - {series: 'tidemark_max_clock_offset_seconds{job="tidemark",instance="b"}', values: 0.5x60}
       - {series: 'tidemark_request_errors_total{job="tidemark",instance="b",code="overloaded"}', values: 0x30 0+600x30}
@@ -22,4 +23,4 @@ tests:
         exp_samples: [{labels: "{}", value: 0}]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 59m
-        exp_samples: [{labels: "{}", value: 9}]
+        exp_samples: [{labels: "{}", value: 10}]

@@ -5,6 +5,9 @@ listen: 127.0.0.1:7420
 # Required: the addresses of the cluster's first five nodes, the same on every node.
 # join: [10.0.0.1:7420, 10.0.0.2:7420, 10.0.0.3:7420, 10.0.0.4:7420, 10.0.0.5:7420]
 
+# Required for any other listen address: the directory of ca.crt, node.crt and node.key.
+# certs-dir: /etc/tidemark/certs
+
 # zone: rack-1
 # memory: 32GiB
 # history: 4h

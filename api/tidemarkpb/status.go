@@ -45,3 +45,21 @@ func (node *NodeStatus) DescribeState() string {
 	}
 	return "up"
 }
+
+// GroupProblemShards returns the shards that have a problem, grouped by its explanation. The
+// groups of unavailable shards come first.
+func (cluster *ClusterStatus) GroupProblemShards() (groups [][]*ShardStatus) {
+	for _, isAvailable := range []bool{false, true} {
+		indexes := map[string]int{}
+		for _, shard := range cluster.Shards {
+			if shard.Explanation == "" || shard.IsAvailable != isAvailable {
+				continue
+			}
+			if _, found := indexes[shard.Explanation]; !found {
+				indexes[shard.Explanation], groups = len(groups), append(groups, nil)
+			}
+			groups[indexes[shard.Explanation]] = append(groups[indexes[shard.Explanation]], shard)
+		}
+	}
+	return groups
+}

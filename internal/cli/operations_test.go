@@ -152,6 +152,23 @@ func TestEmptiedFounderJoinsAsANewNode(t *testing.T) {
 	require.Equal(t, []string{"key=value"}, runner.readRows("get", "key", "--replica", "6"))
 }
 
+func TestClusterMovesToNewAddresses(t *testing.T) {
+	t.Parallel()
+	old := localtest.StartCluster(t, local.Options{NodeCount: 3})
+	newCommandRunner(t, old).requireExit(exitSuccess, "put", "key", "value")
+	require.NoError(t, old.Kill())
+	directory := t.TempDir()
+	for _, node := range old.Nodes {
+		require.NoError(t, os.Rename(node.DataDirectory, filepath.Join(directory, filepath.Base(node.DataDirectory))))
+		// The old address stays reserved, and accepts connections without answering.
+		listener, err := net.Listen("tcp", node.Address)
+		require.NoError(t, err)
+		defer listener.Close()
+	}
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{Directory: directory, NodeCount: 3}))
+	require.Equal(t, []string{"key=value"}, runner.readRows("get", "key"))
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
 	maxVersions := map[string]int{}

@@ -96,7 +96,7 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	} else if len(problemNodes) > 0 {
 		printNodes(writer, problemNodes)
 	}
-	app.printShardProblems(writer, cluster.Shards)
+	app.printShardProblems(writer, cluster.GroupProblemShards())
 }
 
 func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {
@@ -117,25 +117,23 @@ func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {
 	}
 }
 
-// printShardProblems lists the first shards that have a problem, unavailable ones first.
-func (app *app) printShardProblems(writer io.Writer, shards []*pb.ShardStatus) {
-	if len(shards) == 0 {
-		return
-	}
-	const maxListedShardCount = 10
-	fmt.Fprintln(writer)
-	printRow(writer, "SHARD", "SPAN", "STATE", "REASON")
-	var listedCount int
-	for _, state := range []string{"unavailable", "under-replicated"} {
-		for _, shard := range shards {
-			if shard.IsAvailable != (state == "unavailable") && listedCount < maxListedShardCount {
-				printRow(writer, shard.Route.Shard.Id, app.formatSpan(shard.Route.Shard.GetKeySpan()), state, shard.Explanation)
-				listedCount++
-			}
+func (app *app) printShardProblems(writer io.Writer, groups [][]*pb.ShardStatus) {
+	const maxGroupCount, maxSpanCount = 10, 3
+	for _, shards := range groups[:min(len(groups), maxGroupCount)] {
+		state := "unavailable"
+		if shards[0].IsAvailable {
+			state = "under-replicated"
+		}
+		fmt.Fprintf(writer, "\n%s %s: %s\n", formatCount(len(shards), "shard"), state, shards[0].Explanation)
+		for _, shard := range shards[:min(len(shards), maxSpanCount)] {
+			printRow(writer, fmt.Sprint("  shard ", shard.Route.Shard.Id), app.formatSpan(shard.Route.Shard.GetKeySpan()))
+		}
+		if len(shards) > maxSpanCount {
+			fmt.Fprintf(writer, "  and %d more\n", len(shards)-maxSpanCount)
 		}
 	}
-	if listedCount < len(shards) {
-		fmt.Fprintf(writer, "and %d more; --output json lists them all\n", len(shards)-listedCount)
+	if len(groups) > maxGroupCount {
+		fmt.Fprintf(writer, "\nThere are %d more groups of shards; --output json lists every shard with a problem.\n", len(groups)-maxGroupCount)
 	}
 }
 

@@ -30,9 +30,9 @@ const pollInterval = 25 * time.Millisecond
 // child is a process that this one started.
 type child struct {
 	process *os.Process
-	// exited is closed after exitError is set.
+	// exited is closed after exitState is set.
 	exited    chan struct{}
-	exitError error
+	exitState *os.ProcessState
 }
 
 func (child *child) isRunning() bool {
@@ -107,7 +107,8 @@ func (cluster *Cluster) StartProcess(node *Node) error {
 		err := command.Start()
 		startError <- err
 		if err == nil {
-			started.exitError = command.Wait()
+			_ = command.Wait()
+			started.exitState = command.ProcessState
 			close(started.exited)
 		}
 	}()
@@ -258,7 +259,7 @@ func (node *Node) GetExitError() error {
 	const tailLineCount = 5
 	content, _ := os.ReadFile(node.LogPath)
 	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	return fmt.Errorf("the node at %s exited (%v); %s ends with:\n%s", node.Address, node.child.exitError,
+	return fmt.Errorf("the node at %s ended with %s; the last lines of %s are:\n%s", node.Address, node.child.exitState,
 		node.LogPath, strings.Join(lines[max(0, len(lines)-tailLineCount):], "\n"))
 }
 

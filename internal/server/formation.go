@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 const (
@@ -36,7 +37,7 @@ type formationService struct {
 func (service *formationService) Probe(context.Context, *pb.ProbeRequest) (*pb.ProbeResponse, error) {
 	config, stored := &service.server.config, service.server.identity.Load()
 	return &pb.ProbeResponse{Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone,
-		JoinAddresses: config.JoinAddresses, ClusterId: uint64(stored.ClusterID), Founding: stored.Founding}, nil
+		JoinAddresses: config.JoinAddresses, ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID)}, nil
 }
 
 func (service *formationService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
@@ -200,20 +201,26 @@ func planFounding(token string, joinAddresses []string, results []probeResult) (
 	return founding, nil
 }
 
-// checkJoinAddresses returns an error if other nodes answer at the --join addresses, and all of
-// them belong to another cluster.
+// checkJoinAddresses tells the transport where the nodes at the --join addresses are, so that a
+// cluster finds itself even if every address has changed. It returns an error if other nodes
+// answer there, and all of them belong to another cluster.
 func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	stored := server.identity.Load()
 	var mismatch error
+	var hasPeer bool
 	for _, result := range server.probeJoinAddresses(ctx) {
-		switch clusterID := result.response.GetClusterId(); {
-		case clusterID == 0 || result.response.Token == stored.Token:
-		case clusterID == uint64(stored.ClusterID):
-			return nil
+		switch response := result.response; {
+		case response.GetClusterId() == 0 || response.Token == stored.Token:
+		case response.ClusterId == uint64(stored.ClusterID):
+			hasPeer = true
+			server.loop.Post(func() { server.network.SetAddress(identity.NodeID(response.NodeId), response.Address) })
 		default:
 			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
-				server.config.DataDirectory, stored.ClusterID, result.address, clusterID)
+				server.config.DataDirectory, stored.ClusterID, result.address, response.ClusterId)
 		}
+	}
+	if hasPeer {
+		return nil
 	}
 	return mismatch
 }

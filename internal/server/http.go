@@ -26,6 +26,7 @@ func init() {
 func (server *Server) newHTTPServer() *http.Server {
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", server.metrics.newHandler())
+	registerConsole(pages, server)
 	pages.HandleFunc("/debug/pprof/", pprof.Index)
 	pages.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	pages.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

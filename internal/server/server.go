@@ -136,16 +136,11 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	go func() { _ = startupServer.Serve(router.newListener(router.grpcConnections)) }()
 	defer startupServer.Stop()
 
-	if server.identity.Load().ClusterID == 0 {
+	isNew := server.identity.Load().ClusterID == 0
+	if isNew {
 		if err := server.findCluster(ctx); err != nil {
 			return err
 		}
-	} else {
-		go func() {
-			if err := server.checkJoinAddresses(ctx); err != nil {
-				server.fail(err)
-			}
-		}()
 	}
 	server.setStartupReason("it is reading its files")
 	if err := server.startNode(peerListener); err != nil {
@@ -162,6 +157,11 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	server.logger.Info("node started", "cluster_id", server.identity.Load().ClusterID, "address", server.config.AdvertiseAddress,
 		"version", version.GetVersion(), "memory_bytes", server.config.MemoryBytes, "startup_time", server.getUptime())
 
+	if !isNew {
+		if err := server.checkJoinAddresses(ctx); err != nil {
+			return err
+		}
+	}
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.
@@ -177,7 +177,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := env.FS(osfs.New()), env.Clock(server.loop), env.Executor(server.executor)
+	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(server.executor)
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}

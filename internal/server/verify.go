@@ -23,13 +23,17 @@ import (
 const (
 	// digestTimeout covers the wait for a worker and the read of a whole replica.
 	digestTimeout = 10 * time.Minute
-	// verifyRetryPeriod is how long a replica may stay unable to answer, as it is during a split or a move.
+	// verifyRetryPeriod is how long a route may be stale, as it is during a split or a move.
 	verifyRetryPeriod = 5 * time.Second
+	// verifyStartupPeriod is how long a call retries other failures, such as those of a node that has
+	// just restarted. It starts with the call, so that a dead node does not delay each of its shards.
+	verifyStartupPeriod = 2 * time.Second
 )
 
 // verification is one Verify call.
 type verification struct {
 	server        *Server
+	startTime     time.Time
 	readTimestamp uint64
 	// mutex serializes stream.Send.
 	mutex  sync.Mutex
@@ -45,7 +49,7 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 		return failure
 	}
 	group, ctx := errgroup.WithContext(stream.Context())
-	job := &verification{server: server, readTimestamp: request.ReadTimestamp, stream: stream}
+	job := &verification{server: server, startTime: time.Now(), readTimestamp: request.ReadTimestamp, stream: stream}
 	if job.readTimestamp == 0 {
 		response, err := callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
 			server.node.Serve(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{span}}},
@@ -108,7 +112,8 @@ func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span 
 		switch code := digest.Error.GetCode(); {
 		case code == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
 			return digest.Error
-		case code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && time.Now().Before(retryDeadline):
+		case code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && time.Now().Before(retryDeadline),
+			digest.Error != nil && time.Since(job.startTime) < verifyStartupPeriod:
 			time.Sleep(verifyRetryPeriod / 20)
 			return job.forEachShard(ctx, span, func(route *pb.Route, part keyspan.Span) error {
 				return job.verifyShard(ctx, route, part, retryDeadline)

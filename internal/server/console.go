@@ -1,0 +1,257 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/tuple"
+)
+
+//go:embed console/index.html console/console.js console/console.css
+var consoleFiles embed.FS
+
+const (
+	// consoleInterval is the shortest time between two queries of the cluster, whatever the number of viewers.
+	consoleInterval = 1500 * time.Millisecond
+	// consoleHistory is the period that the charts show.
+	consoleHistory = 5 * time.Minute
+	// consoleRowCount bounds the lists of shards and purges.
+	consoleRowCount = 10
+)
+
+// console serves the read-only page. It queries the cluster only while someone has the page open.
+type console struct {
+	server *Server
+
+	mutex sync.Mutex
+	// previous is the last status, taken at sampleTime, and encodedState the response made from it.
+	previous     *pb.ClusterStatus
+	sampleTime   time.Time
+	encodedState []byte
+	points       []chartPoint
+}
+
+// consoleState is what the page shows.
+type consoleState struct {
+	ClusterID             uint64           `json:"cluster_id,string"`
+	NodeID                uint32           `json:"node_id"`
+	IsAvailable           bool             `json:"is_available"`
+	ToleratedFailureCount uint32           `json:"tolerated_failure_count"`
+	ShardCount            uint32           `json:"shard_count"`
+	UnavailableCount      uint32           `json:"unavailable_shard_count"`
+	UnderReplicatedCount  uint32           `json:"under_replicated_shard_count"`
+	DirectoryProblem      string           `json:"directory_problem"`
+	Nodes                 []consoleNode    `json:"nodes"`
+	Problems              []consoleProblem `json:"problems"`
+	HotShards             []consoleShard   `json:"hot_shards"`
+	Points                []chartPoint     `json:"points"`
+	Purges                []consolePurge   `json:"purges"`
+	PurgeError            string           `json:"purge_error"`
+}
+
+type consoleNode struct {
+	ID                 uint32  `json:"id"`
+	Address            string  `json:"address"`
+	Zone               string  `json:"zone"`
+	State              string  `json:"state"`
+	Version            string  `json:"version"`
+	ReplicaCount       uint32  `json:"replica_count"`
+	LeaderCount        uint32  `json:"leader_count"`
+	StoredBytes        uint64  `json:"stored_bytes"`
+	ResidentBytes      uint64  `json:"resident_bytes"`
+	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
+	CoreCount          float64 `json:"core_count"`
+}
+
+type consoleShard struct {
+	ID           uint64  `json:"id"`
+	Span         string  `json:"span"`
+	LeaderNodeID uint32  `json:"leader_node_id"`
+	StoredBytes  uint64  `json:"stored_bytes"`
+	RequestRate  float64 `json:"request_rate"`
+}
+
+// consoleProblem is a group of shards with the same problem.
+type consoleProblem struct {
+	ShardCount  int    `json:"shard_count"`
+	FirstSpan   string `json:"first_span"`
+	IsAvailable bool   `json:"is_available"`
+	Explanation string `json:"explanation"`
+}
+
+// chartPoint covers the time since the previous point. A latency is nil if there was no request.
+type chartPoint struct {
+	UnixMilliseconds int64    `json:"time"`
+	WriteRate        float64  `json:"write_rate"`
+	ReadRate         float64  `json:"read_rate"`
+	WriteP99Seconds  *float64 `json:"write_p99"`
+	ReadP99Seconds   *float64 `json:"read_p99"`
+}
+
+func registerConsole(pages *http.ServeMux, server *Server) {
+	files, _ := fs.Sub(consoleFiles, "console")
+	fileServer := http.FileServerFS(files)
+	pages.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		fileServer.ServeHTTP(writer, request)
+	})
+	pages.Handle("GET /console/state", &console{server: server})
+}
+
+func (console *console) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	encodedState, err := console.getState(request.Context())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	_, _ = writer.Write(encodedState)
+}
+
+func (console *console) getState(ctx context.Context) ([]byte, error) {
+	console.mutex.Lock()
+	defer console.mutex.Unlock()
+	if time.Since(console.sampleTime) < consoleInterval {
+		return console.encodedState, nil
+	}
+	now := time.Now()
+	cluster, err := console.server.getClusterStatus(ctx, &pb.GetClusterStatusRequest{IncludeHealthyShards: true, IncludeCounters: true})
+	if err != nil {
+		return nil, err
+	}
+	const maxSampleGap = 15 * time.Second
+	elapsed := now.Sub(console.sampleTime)
+	if elapsed > maxSampleGap {
+		console.previous = nil
+	}
+	state, point := describeCluster(cluster, console.previous, elapsed)
+	if console.previous != nil {
+		point.UnixMilliseconds = now.UnixMilli()
+		console.points = append(console.points, point)
+	}
+	console.points = slices.DeleteFunc(console.points, func(point chartPoint) bool {
+		return point.UnixMilliseconds < now.Add(-consoleHistory).UnixMilli()
+	})
+	state.Points = console.points
+	if state.Purges, err = console.server.listConsolePurges(ctx); err != nil {
+		state.PurgeError = err.Error()
+	}
+	console.previous, console.sampleTime = cluster, now
+	console.encodedState, err = json.Marshal(state)
+	return console.encodedState, err
+}
+
+// describeCluster computes rates from the difference to previous, which may be nil.
+func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (*consoleState, chartPoint) {
+	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId, IsAvailable: cluster.IsAvailable,
+		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
+		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount}
+	if !cluster.Directory.IsAvailable {
+		state.DirectoryProblem = cluster.Directory.Explanation
+	}
+	previousNodes := map[uint64]*pb.NodeStatus{}
+	for _, node := range previous.GetNodes() {
+		previousNodes[node.BootId] = node
+	}
+	increases := map[string]float64{}
+	for _, node := range cluster.Nodes {
+		row := consoleNode{ID: node.NodeId, Address: node.Address, Zone: node.Zone, State: node.DescribeState(), Version: node.Version,
+			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, StoredBytes: node.StoredBytes,
+			ResidentBytes: node.ResidentBytes, DiskAvailableBytes: node.DiskAvailableBytes}
+		if earlier := previousNodes[node.BootId]; earlier != nil {
+			row.CoreCount = float64(node.CpuNanoseconds-earlier.CpuNanoseconds) / float64(elapsed)
+			for name, value := range node.Counters {
+				increases[name] += value - earlier.Counters[name]
+			}
+		}
+		state.Nodes = append(state.Nodes, row)
+	}
+	groups := cluster.GroupProblemShards()
+	for _, shards := range groups[:min(len(groups), consoleRowCount)] {
+		first := shards[0]
+		state.Problems = append(state.Problems, consoleProblem{len(shards), describeSpan(first.Route.Shard.GetKeySpan()), first.IsAvailable, first.Explanation})
+	}
+	state.HotShards = listHotShards(cluster, previous, elapsed)
+	writeCount, writeP99 := summarizeLatency(increases, operationWrite, operationRangeDelete)
+	readCount, readP99 := summarizeLatency(increases, operationGet, operationScan)
+	return state, chartPoint{WriteRate: writeCount / elapsed.Seconds(), ReadRate: readCount / elapsed.Seconds(),
+		WriteP99Seconds: writeP99, ReadP99Seconds: readP99}
+}
+
+func listHotShards(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (hot []consoleShard) {
+	previousCounts := map[uint64]uint64{}
+	for _, shard := range previous.GetShards() {
+		previousCounts[shard.Route.Shard.Id] = shard.RequestCount
+	}
+	for _, shard := range cluster.Shards {
+		descriptor := shard.Route.Shard
+		row := consoleShard{ID: descriptor.Id, Span: describeSpan(descriptor.GetKeySpan()), LeaderNodeID: shard.Route.LeaderNodeId,
+			StoredBytes: shard.StoredBytes}
+		if earlier, found := previousCounts[descriptor.Id]; found && earlier <= shard.RequestCount {
+			row.RequestRate = float64(shard.RequestCount-earlier) / elapsed.Seconds()
+		}
+		hot = append(hot, row)
+	}
+	slices.SortStableFunc(hot, func(left, right consoleShard) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
+	return hot[:min(len(hot), consoleRowCount)]
+}
+
+// summarizeLatency returns the number of requests, and their 99th percentile by linear
+// interpolation within its histogram bucket.
+func summarizeLatency(increases map[string]float64, operations ...operation) (requestCount float64, p99Seconds *float64) {
+	sumBucket := func(bucket string) (sum float64) {
+		for _, operation := range operations {
+			sum += increases["request_duration_seconds:"+operationNames[operation]+":"+bucket]
+		}
+		return sum
+	}
+	if requestCount = sumBucket("count"); requestCount == 0 {
+		return 0, nil
+	}
+	var lowerBound, lowerCount float64
+	for _, bound := range durationBounds {
+		count := sumBucket(formatBound(bound))
+		if rank := 0.99 * requestCount; count >= rank {
+			return requestCount, new(lowerBound + (bound-lowerBound)*(rank-lowerCount)/(count-lowerCount))
+		}
+		lowerBound, lowerCount = bound, count
+	}
+	return requestCount, &lowerBound
+}
+
+func describeSpan(span keyspan.Span) string {
+	return cmp.Or(describeKey(span.Start), "first key") + " → " + cmp.Or(describeKey(span.End), "last key")
+}
+
+// describeKey quotes the start of a key. A key that is not printable text is shown as a tuple if it is one.
+func describeKey(key []byte) string {
+	if len(key) == 0 {
+		return ""
+	}
+	text := strconv.Quote(string(key))
+	if !utf8.Valid(key) || strings.ContainsFunc(string(key), unicode.IsControl) {
+		if elements, err := tuple.Unpack(key); err == nil {
+			text = "(" + elements.String() + ")"
+		}
+	}
+	const maxCharacterCount = 80
+	if utf8.RuneCountInString(text) > maxCharacterCount {
+		return fmt.Sprintf("%.*s…", maxCharacterCount, text)
+	}
+	return text
+}
