@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -27,6 +28,8 @@ type completion struct {
 	// rowBytes is the size of a read's result, which is charged to the response budget.
 	rowBytes  int64
 	operation operation
+	// isExclusive is set if nothing else references the response, as for a direct request.
+	isExclusive bool
 }
 
 // clientStream serves one Stream call. One goroutine receives, and posts each batch to the loop
@@ -88,7 +91,7 @@ func (stream *clientStream) receiveRequests() error {
 		startTime := server.getUptime()
 		admitted := make([]admittedRequest, 0, len(batch.Requests))
 		for _, request := range batch.Requests {
-			tag, operation := request.Tag, getOperation(request)
+			tag, operation, isDirect := request.Tag, getOperation(request), request.Direct
 			chargedBytes, failure := server.admitRequest(stream.caller, request)
 			if failure != nil {
 				stream.complete(completion{response: &pb.Response{Error: failure}, tag: tag, startTime: startTime, operation: operation})
@@ -96,7 +99,7 @@ func (stream *clientStream) receiveRequests() error {
 			}
 			admitted = append(admitted, admittedRequest{request, func(response *pb.Response) {
 				server.requestBudget.release(chargedBytes)
-				stream.complete(completion{response: response, tag: tag, startTime: startTime, operation: operation})
+				stream.complete(completion{response: response, tag: tag, startTime: startTime, operation: operation, isExclusive: isDirect})
 			}})
 		}
 		server.loop.Post(func() {
@@ -185,6 +188,9 @@ func (stream *clientStream) releaseCompletions(completions []completion) {
 	var rowBytes int64
 	for index := range completions {
 		rowBytes += completions[index].rowBytes
+		if completions[index].isExclusive {
+			shard.RecycleResponse(completions[index].response)
+		}
 	}
 	stream.server.responseBudget.release(rowBytes)
 	clear(completions)

@@ -80,6 +80,14 @@ var pageBuilders = sync.Pool{New: func() any {
 	return builder
 }}
 
+// maxRecycledPageBytes keeps the buffer of a large page from serving many small ones.
+const maxRecycledPageBytes = 64 << 10
+
+// scanResponses holds recycled responses. Without it, pages are half of a node's allocated bytes.
+var scanResponses = sync.Pool{New: func() any {
+	return &pb.Response{Scan: &pb.ScanPage{}}
+}}
+
 // The protobuf tags of ScanResponse.rows and of the fields of Row.
 const (
 	tagRow       = 1<<3 | byte(protowire.BytesType)
@@ -134,10 +142,23 @@ func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestam
 	if err := view.Scan(span, readTimestamp, request.Reverse, builder.visitRow); err != nil {
 		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
 	}
-	return &pb.Response{Scan: &pb.ScanPage{
-		EncodedRows: bytes.Clone(builder.encodedRows), RowCount: builder.rowCount, ReadTimestamp: uint64(readTimestamp),
-		RemainingSpan: builder.getRemainingSpan(span, request.Reverse),
-	}}, nil
+	response := scanResponses.Get().(*pb.Response)
+	page := response.Scan
+	page.RowCount, page.ReadTimestamp, page.RemainingSpan = builder.rowCount, uint64(readTimestamp), builder.getRemainingSpan(span, request.Reverse)
+	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxRecycledPageBytes {
+		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
+	} else {
+		page.EncodedRows = bytes.Clone(builder.encodedRows)
+	}
+	return response, nil
+}
+
+// RecycleResponse lets a later Scan reuse the memory of response. The caller must hold the only
+// reference to it. A response without a page is ignored.
+func RecycleResponse(response *pb.Response) {
+	if page := response.Scan; page != nil && cap(page.EncodedRows) <= maxRecycledPageBytes {
+		scanResponses.Put(response)
+	}
 }
 
 // VisitRows calls visit for the rows of span at readTimestamp, in key order, until it returns false.

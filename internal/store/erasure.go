@@ -17,13 +17,18 @@ import (
 //	 readable    GC threshold passes        shards start      compaction and
 //	                                        to rewrite it     reporting finish
 
+// minErasureReserve is the time for the last step that a short deadline must still leave: a sweep
+// and three reporting epochs.
+const minErasureReserve = 8 * time.Second
+
 func (store *Store) getErasureSlack() time.Duration {
 	return (store.options.ErasureDeadline - store.options.History) / 8
 }
 
 // getErasureTarget returns the watermark that every file of the node should have reached by now.
 func (store *Store) getErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
-	return physicalTime.Add(2*store.getErasureSlack() - store.options.ErasureDeadline)
+	slack := store.getErasureSlack()
+	return physicalTime.Add(min(max(2*slack, minErasureReserve), 5*slack) - store.options.ErasureDeadline)
 }
 
 // getShardErasureTarget is ahead of the node's target by up to one unit of slack, so that shards,
