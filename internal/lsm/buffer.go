@@ -257,19 +257,11 @@ func (buffer *writeBuffer) extendPrefix(current *node, bounds nodeBounds) {
 	if !isAmbiguous || bounds.lower == nil || bounds.upper == nil {
 		return
 	}
-	prefixLength := int32(getCommonPrefixLength(buffer.getKey(*bounds.lower), buffer.getKey(*bounds.upper)))
+	prefixLength := int32(table.GetCommonPrefixLength(buffer.getKey(*bounds.lower), buffer.getKey(*bounds.upper)))
 	if prefixLength > current.prefixLength {
 		current.prefixLength = prefixLength
 		for index, reference := range current.records[:current.count] {
 			current.heads[index] = makeKeyHead(buffer.getKey(reference)[prefixLength:])
 		}
 	}
-}
-
-func getCommonPrefixLength(left, right []byte) int {
-	length := 0
-	for length < len(left) && length < len(right) && left[length] == right[length] {
-		length++
-	}
-	return length
 }

@@ -69,9 +69,6 @@ func (checkpoint *Checkpoint) Publish() error {
 func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*tableBuilder, []liveTable, error) {
 	engine := checkpoint.tree.engine
 	builder := &tableBuilder{engine: engine, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold}
-	for _, buffer := range checkpoint.buffers {
-		builder.expectedBytes += buffer.rawBytes
-	}
 	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
 	flushed, err := builder.buildTable(openGarbageFilter(input, base.tables), checkpoint.tree.isClosed.Load)
 	for _, live := range flushed {

@@ -122,7 +122,6 @@ func (compaction *Compaction) mergeTables() error {
 			others = append(others, live)
 		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
 			input.tables = append(input.tables, live)
-			builder.expectedBytes += int64(float64(live.file.RawBytes) * (1 - float64(live.garbageBytes)/float64(live.file.FileBytes)))
 		}
 	}
 	if len(others)+len(compaction.inputs) != len(base.tables) {

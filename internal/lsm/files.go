@@ -1,9 +1,9 @@
 package lsm
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -80,32 +80,35 @@ func (set *fileSet) getErasedThrough() hlc.Timestamp {
 	return watermark
 }
 
-func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []table.Number {
+func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFile {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.isFrozen {
 		return nil
 	}
-	var numbers []table.Number
+	var obsolete []*tableFile
 	for number, file := range set.files {
 		if file.referenceCount == 0 && !checkpoints.IsReferenced(number) {
-			numbers = append(numbers, number)
+			obsolete = append(obsolete, file)
 		}
 	}
-	slices.Sort(numbers)
-	return numbers
+	slices.SortFunc(obsolete, func(left, right *tableFile) int { return cmp.Compare(left.number, right.number) })
+	return obsolete
 }
 
 func (engine *Engine) removeObsoleteFiles() error {
 	set := &engine.files
 	set.removalMutex.Lock()
 	defer set.removalMutex.Unlock()
-	numbers := set.listObsoleteFiles(engine.manifest)
-	if len(numbers) == 0 {
+	obsolete := set.listObsoleteFiles(engine.manifest)
+	if len(obsolete) == 0 {
 		return nil
 	}
-	for _, number := range numbers {
-		if err := engine.tables.RemoveTable(number); err != nil {
+	for _, file := range obsolete {
+		if file.Table != nil {
+			file.EvictBlocks()
+		}
+		if err := engine.tables.RemoveTable(file.number); err != nil {
 			return err
 		}
 	}
@@ -114,7 +117,9 @@ func (engine *Engine) removeObsoleteFiles() error {
 	}
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	maps.DeleteFunc(set.files, func(number table.Number, _ *tableFile) bool { return slices.Contains(numbers, number) })
+	for _, file := range obsolete {
+		delete(set.files, file.number)
+	}
 	return nil
 }
 
@@ -139,7 +144,6 @@ type tableBuilder struct {
 	gcThreshold hlc.Timestamp
 	// erasedThrough is the watermark of the entries' source.
 	erasedThrough hlc.Timestamp
-	expectedBytes int64
 
 	file   *tableFile
 	writer *table.Writer
@@ -148,7 +152,7 @@ type tableBuilder struct {
 func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 	if builder.file == nil {
 		builder.file = builder.engine.files.allocateFile(builder.erasedThrough)
-		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, builder.expectedBytes); err != nil {
+		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number); err != nil {
 			return err
 		}
 	}

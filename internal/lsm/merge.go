@@ -37,8 +37,6 @@ type merger struct {
 	isReverse     bool
 	isStarted     bool
 	err           error
-	// key and value are scratch space for the merger's user.
-	key, value []byte
 }
 
 var mergerPool = sync.Pool{New: func() any { return &merger{} }}
@@ -148,7 +146,8 @@ type garbageFilter struct {
 	threshold hlc.Timestamp
 	// otherMinTimestamp is the lowest timestamp in the tables that are not being merged.
 	otherMinTimestamp hlc.Timestamp
-	// isShadowing is true if merger.key has had a version at or below the threshold.
+	// isShadowing is true if key has had a version at or below the threshold.
+	key         []byte
 	isShadowing bool
 }
 

@@ -136,7 +136,9 @@ func (node *messagingNode) getTenantSpan(channelIndex int) keyspan.Span {
 	return keyspan.FromPrefix(prefix[:len(prefix)-2])
 }
 
-func (node *messagingNode) drawChannelIndex() int { return int(node.draws[node.random.IntN(len(node.draws))]) }
+func (node *messagingNode) drawChannelIndex() int {
+	return int(node.draws[node.random.IntN(len(node.draws))])
+}
 
 func (node *messagingNode) addRow(channel *benchmarkChannel, kind byte, sequence uint64, valueBytes int) {
 	start := len(node.arena)

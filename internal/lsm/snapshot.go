@@ -15,10 +15,10 @@ import (
 
 // A snapshot is a checkpoint without its garbage: first the tombstones, then the entries. A chunk is
 //
-//	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | raw bytes (8) | payload
+//	CRC-32C of the rest (4) | version (1) | kind (1) | sequence (8) | GC threshold (8) | payload
 const (
 	snapshotVersion  = 1
-	chunkHeaderBytes = 30
+	chunkHeaderBytes = 22
 
 	chunkTombstones  = 1 // The payload is a list of tombstones.
 	chunkEntries     = 2 // The payload is a sequence of records.
@@ -71,7 +71,6 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkEntries)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
 	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(base.gcThreshold))
-	chunk = binary.LittleEndian.AppendUint64(chunk, rawBytes)
 	if len(reader.tombstones) > 0 {
 		chunk = reader.appendTombstones(chunk, maxBytes)
 		chunk[5] = chunkTombstones
@@ -160,7 +159,6 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 	threshold := hlc.Timestamp(binary.LittleEndian.Uint64(chunk[14:]))
 	if writer.sequence == 0 {
 		writer.builder.gcThreshold, writer.builder.erasedThrough = threshold, threshold
-		writer.builder.expectedBytes = int64(binary.LittleEndian.Uint64(chunk[22:]))
 	}
 	if sequence := binary.LittleEndian.Uint64(chunk[6:]); sequence != writer.sequence || threshold != writer.builder.gcThreshold || writer.isComplete {
 		return fmt.Errorf("%w: unexpected chunk with sequence %d and GC threshold %d", ErrCorruption, sequence, threshold)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
@@ -128,7 +129,7 @@ func (tree *Tree) FindSplitKey() []byte {
 		if bytes.Equal(lower, upper) {
 			continue
 		}
-		separator, fraction := upper[:getCommonPrefixLength(lower, upper)+1], weight/totalWeight
+		separator, fraction := upper[:table.GetCommonPrefixLength(lower, upper)+1], weight/totalWeight
 		cost := [3]float64{max(0, minSplitFraction-fraction, fraction-maxSplitFraction), float64(len(separator)), max(0.5-fraction, fraction-0.5)}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = separator, cost

@@ -58,12 +58,13 @@ func (view *View) Scan(span keyspan.Span, readTimestamp hlc.Timestamp, reverse b
 }
 
 func (merger *merger) scanForward(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) {
+	var key []byte
 	hasKey := false
 	for entry := merger.nextEntry(); entry != nil; entry = merger.nextEntry() {
-		if entry.Timestamp > readTimestamp || (hasKey && bytes.Equal(entry.Key, merger.key)) {
+		if entry.Timestamp > readTimestamp || (hasKey && bytes.Equal(entry.Key, key)) {
 			continue
 		}
-		merger.key, hasKey = append(merger.key[:0], entry.Key...), true
+		key, hasKey = entry.Key, true
 		if !entry.IsDelete && !visit(entry.Key, entry.Value, entry.Timestamp) {
 			return
 		}
@@ -72,19 +73,19 @@ func (merger *merger) scanForward(readTimestamp hlc.Timestamp, visit func(key, v
 
 // scanReverse meets a key's versions oldest first, so it knows the row only at the next key.
 func (merger *merger) scanReverse(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) {
+	var key, value []byte
 	var timestamp hlc.Timestamp
 	hasRow := false
 	for entry := merger.nextEntry(); entry != nil; entry = merger.nextEntry() {
 		if entry.Timestamp > readTimestamp {
 			continue
 		}
-		if hasRow && !bytes.Equal(entry.Key, merger.key) && !visit(merger.key, merger.value, timestamp) {
+		if hasRow && !bytes.Equal(entry.Key, key) && !visit(key, value, timestamp) {
 			return
 		}
-		merger.key, merger.value = append(merger.key[:0], entry.Key...), append(merger.value[:0], entry.Value...)
-		timestamp, hasRow = entry.Timestamp, !entry.IsDelete
+		key, value, timestamp, hasRow = entry.Key, entry.Value, entry.Timestamp, !entry.IsDelete
 	}
 	if hasRow && merger.err == nil {
-		visit(merger.key, merger.value, timestamp)
+		visit(key, value, timestamp)
 	}
 }

@@ -23,7 +23,7 @@ type Properties struct {
 	EntryCount       uint64
 	// RawBytes is the length of all keys and values.
 	RawBytes uint64
-	// Samples are entries at equal distances in raw bytes, in order. There is at least one.
+	// Samples are entries at equal distances in raw bytes, in order, starting with the first.
 	Samples []Sample
 }
 
@@ -33,7 +33,7 @@ type Sample struct {
 	Timestamp hlc.Timestamp
 }
 
-// propertyCollector computes the Properties of a sorted sequence of entries.
+// propertyCollector computes the Properties, except Span, of a sorted sequence of entries.
 type propertyCollector struct {
 	Properties
 	lastKey          []byte
@@ -47,7 +47,6 @@ func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
 	order := bytes.Compare(collector.lastKey, entry.Key)
 	if collector.EntryCount == 0 {
 		order = -1
-		collector.Span.Start = bytes.Clone(entry.Key)
 		collector.MinTimestamp, collector.GarbageTimestamp = hlc.MaxTimestamp, hlc.MaxTimestamp
 		collector.sampleStride = minSampleStride
 	}
@@ -85,9 +84,4 @@ func (collector *propertyCollector) addSample(entry *Entry) {
 	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.Timestamp})
 	// Long keys are sampled less often, so that samples stay a small part of the table.
 	collector.nextSampleOffset = collector.RawBytes + max(collector.sampleStride, 16*uint64(len(entry.Key)))
-}
-
-func (collector *propertyCollector) finishProperties() *Properties {
-	collector.Span.End = keyspan.GetSuccessor(collector.lastKey)
-	return &collector.Properties
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// A record is a self-contained entry, as write buffers and snapshots hold it:
+// A record is a self-contained entry, as write buffers, blocks and snapshots hold it:
 //
 //	timestamp (8) | key length (2) | flags (2) | value length (4) | key | value | request ID (24, optional)
 const (
@@ -52,30 +52,43 @@ func (entry *Entry) AppendRecord(destination []byte) []byte {
 	return destination
 }
 
-// DecodeRecord points the entry into the record at the start of data. It returns the record's
-// size, or zero if data is too short.
-func (entry *Entry) DecodeRecord(data []byte) int {
+// getRecordSize returns the size of the record at the start of data, or zero if data is too short.
+func getRecordSize(data []byte) int {
 	if len(data) < recordHeaderBytes {
 		return 0
 	}
 	header := binary.LittleEndian.Uint64(data[8:])
-	flags := byte(header >> 16)
-	keyEnd := recordHeaderBytes + int(uint16(header))
-	valueEnd := keyEnd + int(header>>32)
-	size := valueEnd
-	if flags&flagID != 0 {
+	size := recordHeaderBytes + int(uint16(header)) + int(header>>32)
+	if header>>16&flagID != 0 {
 		size += requestIDBytes
 	}
 	if size > len(data) {
 		return 0
 	}
-	entry.Timestamp = hlc.Timestamp(binary.LittleEndian.Uint64(data))
+	return size
+}
+
+// DecodeRecord points the entry into the record at the start of data. It returns the record's
+// size, or zero if data is too short.
+func (entry *Entry) DecodeRecord(data []byte) int {
+	size := getRecordSize(data)
+	if size == 0 {
+		return 0
+	}
+	header := binary.LittleEndian.Uint64(data[8:])
+	keyEnd := recordHeaderBytes + int(uint16(header))
+	valueEnd := keyEnd + int(header>>32)
+	entry.Timestamp = getRecordTimestamp(data)
 	entry.Key, entry.Value = data[recordHeaderBytes:keyEnd:keyEnd], data[keyEnd:valueEnd:valueEnd]
-	entry.IsDelete, entry.ID = flags&flagDelete != 0, tombstone.RequestID{}
-	if flags&flagID != 0 {
+	entry.IsDelete, entry.ID = header>>16&flagDelete != 0, tombstone.RequestID{}
+	if size > valueEnd {
 		entry.ID = decodeRequestID(data[valueEnd:])
 	}
 	return size
+}
+
+func getRecordTimestamp(data []byte) hlc.Timestamp {
+	return hlc.Timestamp(binary.LittleEndian.Uint64(data))
 }
 
 // GetRecordKey returns the key of the valid record at the start of data.

@@ -1,0 +1,17 @@
+// Package prefetch starts loading memory into the CPU cache without waiting for it, so that
+// several cache misses overlap.
+package prefetch
+
+import "unsafe"
+
+// LoadSlice prefetches the elements of slice. It has no observable effect.
+func LoadSlice[T any](slice []T) {
+	if len(slice) > 0 {
+		loadRange(unsafe.Pointer(&slice[0]), uintptr(len(slice))*unsafe.Sizeof(slice[0])) //nolint:gosec // The address is not dereferenced.
+	}
+}
+
+// LoadValue prefetches *pointer. It has no observable effect, even if pointer is nil.
+func LoadValue[T any](pointer *T) {
+	loadRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) //nolint:gosec // The address is not dereferenced.
+}

@@ -1,0 +1,6 @@
+package prefetch
+
+import "unsafe"
+
+//go:noescape
+func loadRange(address unsafe.Pointer, length uintptr)

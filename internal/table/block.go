@@ -1,0 +1,226 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/minio/minlz"
+
+	"github.com/wilvane/tidemark/internal/prefetch"
+)
+
+// A block is a sequence of records. It is stored as
+//
+//	payload | encoding (1) | CRC-32C of both, seeded with the block's offset (4)
+const (
+	encodingRaw       = 0
+	encodingMinLZ     = 1
+	blockTrailerBytes = 5
+
+	blockHandleBytes = 12
+	filterBitsPerKey = 10
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// blockHandle locates a stored block.
+type blockHandle struct {
+	offset, length int64
+}
+
+func (handle blockHandle) appendTo(destination []byte) []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(destination, uint64(handle.offset)), uint32(handle.length))
+}
+
+func decodeBlockHandle(data []byte) blockHandle {
+	return blockHandle{int64(binary.LittleEndian.Uint64(data)), int64(binary.LittleEndian.Uint32(data[8:]))}
+}
+
+// appendStoredBlock appends the stored form of records, which will be at offset in the file.
+func appendStoredBlock(destination, records []byte, offset int64) []byte {
+	start := len(destination)
+	destination = slices.Grow(destination, len(records)+blockTrailerBytes+16)
+	if compressed := minlz.TryEncode(destination[start:], records, minlz.LevelFastest); compressed != nil {
+		destination = append(destination[:start+len(compressed)], encodingMinLZ)
+	} else {
+		destination = append(append(destination, records...), encodingRaw)
+	}
+	return binary.LittleEndian.AppendUint32(destination, crc32.Update(uint32(offset), checksumTable, destination[start:]))
+}
+
+// decodeStoredBlock verifies stored and returns its records, in destination if they fit.
+func decodeStoredBlock(destination, stored []byte, offset int64) ([]byte, error) {
+	checked := stored[:len(stored)-4]
+	expected, actual := binary.LittleEndian.Uint32(stored[len(checked):]), crc32.Update(uint32(offset), checksumTable, checked)
+	if expected != actual {
+		return nil, fmt.Errorf("checksum mismatch: expected %#08x, actual %#08x", expected, actual)
+	}
+	switch payload, encoding := checked[:len(checked)-1], checked[len(checked)-1]; encoding {
+	case encodingRaw:
+		return append(destination[:0], payload...), nil
+	case encodingMinLZ:
+		return minlz.Decode(destination[:0], payload)
+	default:
+		return nil, fmt.Errorf("unknown encoding %d", encoding)
+	}
+}
+
+// block is a decoded block. In an index block, each record describes one child: its key is the
+// child's last key, its timestamp the child's highest, and its value the child's handle and, for a
+// data block, its filter.
+type block struct {
+	// heads holds, for each record, the first 8 bytes of its key after prefix, padded with zeros.
+	// Searching them touches a few adjacent cache lines, instead of one line for each comparison.
+	heads  []uint64
+	prefix []byte
+	// children holds an index block's cached children.
+	children []atomic.Pointer[block]
+	// offsets holds the start of each record, and then len(data).
+	offsets []uint32
+	data    []byte
+
+	isReferenced atomic.Bool
+	// The cache's mutex guards slot, which points to this block while it is cached, and cacheIndex.
+	slot       *atomic.Pointer[block]
+	cacheIndex int
+}
+
+func (current *block) getCount() int { return len(current.offsets) - 1 }
+
+func (current *block) getRecord(index int) []byte { return current.data[current.offsets[index]:] }
+
+func (current *block) getKey(index int) []byte { return GetRecordKey(current.getRecord(index)) }
+
+func (current *block) getMemoryBytes() int64 {
+	const overheadBytes = 192
+	return int64(overheadBytes + cap(current.data) + cap(current.data)/16 + 4*cap(current.offsets) + 8*(len(current.heads)+len(current.children)))
+}
+
+// findOffsets validates the records' lengths, and sets offsets.
+func (current *block) findOffsets(offsets []uint32, isIndex bool) error {
+	for offset := 0; offset < len(current.data); {
+		record := current.data[offset:]
+		size := getRecordSize(record)
+		if size == 0 || (isIndex && binary.LittleEndian.Uint32(record[12:]) < blockHandleBytes) {
+			return fmt.Errorf("invalid record at position %d", offset)
+		}
+		offsets = append(offsets, uint32(offset))
+		offset += size
+	}
+	if len(offsets) == 0 {
+		return errors.New("no records")
+	}
+	current.offsets = append(offsets, uint32(len(current.data)))
+	return nil
+}
+
+func (current *block) computeHeads() {
+	firstKey := current.getKey(0)
+	current.prefix = firstKey[:GetCommonPrefixLength(firstKey, current.getKey(current.getCount()-1))]
+	current.heads = make([]uint64, current.getCount())
+	for index := range current.heads {
+		key := current.getKey(index)
+		current.heads[index] = makeHead(key[min(len(current.prefix), len(key)):])
+	}
+}
+
+func makeHead(suffix []byte) uint64 {
+	if len(suffix) >= 8 {
+		return binary.BigEndian.Uint64(suffix)
+	}
+	var head uint64
+	for index, value := range suffix {
+		head |= uint64(value) << (56 - 8*index)
+	}
+	return head
+}
+
+// GetCommonPrefixLength returns the number of leading bytes that left and right share.
+func GetCommonPrefixLength(left, right []byte) int {
+	length := 0
+	for length < len(left) && length < len(right) && left[length] == right[length] {
+		length++
+	}
+	return length
+}
+
+func (current *block) prefetchSearch() {
+	prefetch.LoadSlice(current.prefix)
+	prefetch.LoadSlice(current.heads)
+}
+
+// findKey returns the index of the first record whose key is at or above key.
+func (current *block) findKey(key []byte) int {
+	low, high := 0, current.getCount()
+	if current.heads != nil {
+		if order := bytes.Compare(key[:min(len(key), len(current.prefix))], current.prefix); order < 0 {
+			return low
+		} else if order > 0 {
+			return high
+		}
+		head := makeHead(key[len(current.prefix):])
+		low = findHead(current.heads, head)
+		if low == high || current.heads[low] != head {
+			return low
+		}
+		if head+1 != 0 {
+			high = low + findHead(current.heads[low:], head+1)
+		}
+	}
+	for low < high {
+		if middle := (low + high) / 2; bytes.Compare(current.getKey(middle), key) < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// findHead returns the index of the first of heads, which is not empty, at or above head.
+func findHead(heads []uint64, head uint64) int {
+	base := 0
+	for count := len(heads); count > 1; count -= count / 2 {
+		// The subtraction's borrow replaces a branch that cannot be predicted.
+		_, isBelow := bits.Sub64(heads[base+count/2], head, 0)
+		base += (count / 2) & -int(isBelow)
+	}
+	if heads[base] < head {
+		base++
+	}
+	return base
+}
+
+// A filter is a Bloom filter of 64-bit words, in which a key sets five bits of one word.
+func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+func locateInFilter(filter []byte, hash uint64) (word []byte, mask uint64) {
+	index := (hash >> 32) * uint64(len(filter)/8) >> 32
+	return filter[8*index:], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
+}
+
+func appendFilter(destination []byte, hashes []uint64) []byte {
+	start := len(destination)
+	destination = append(destination, make([]byte, (len(hashes)*filterBitsPerKey+63)/64*8)...)
+	for _, hash := range hashes {
+		word, mask := locateInFilter(destination[start:], hash)
+		binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+	}
+	return destination
+}
+
+// mayContainKey returns true for an empty filter.
+func mayContainKey(filter, key []byte) bool {
+	if len(filter) < 8 {
+		return true
+	}
+	word, mask := locateInFilter(filter, hashKey(key))
+	return binary.LittleEndian.Uint64(word)&mask == mask
+}

@@ -1,0 +1,91 @@
+package table
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// blockCache bounds the memory of the cached blocks, with CLOCK eviction.
+//
+// It has no lookup table: a cached block hangs in a slot of its parent, so a hit is one atomic
+// load. Readers pin nothing, because an evicted block lives until the garbage collector frees it.
+type blockCache struct {
+	capacityBytes int64
+	missCount     atomic.Int64
+
+	mutex     sync.Mutex
+	blocks    []*block
+	hand      int
+	usedBytes int64
+}
+
+// getBlock returns the block in slot, or nil.
+func getBlock(slot *atomic.Pointer[block]) *block {
+	cached := slot.Load()
+	if cached != nil && !cached.isReferenced.Load() {
+		cached.isReferenced.Store(true)
+	}
+	return cached
+}
+
+// addBlock caches loaded in slot, unless the slot is taken or the block is too large.
+func (cache *blockCache) addBlock(slot *atomic.Pointer[block], loaded *block) {
+	cache.missCount.Add(1)
+	size := loaded.getMemoryBytes()
+	if size > cache.capacityBytes/4 {
+		return
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if slot.Load() != nil {
+		return
+	}
+	for cache.usedBytes+size > cache.capacityBytes {
+		cache.hand = (cache.hand + 1) % len(cache.blocks)
+		if candidate := cache.blocks[cache.hand]; !candidate.isReferenced.Swap(false) {
+			cache.evictLocked(candidate)
+		}
+	}
+	loaded.slot, loaded.cacheIndex = slot, len(cache.blocks)
+	cache.blocks = append(cache.blocks, loaded)
+	cache.usedBytes += size
+	slot.Store(loaded)
+}
+
+// evictLocked removes a cached block and its descendants, which no reader could find again.
+func (cache *blockCache) evictLocked(evicted *block) {
+	cache.evictChildrenLocked(evicted)
+	lastIndex := len(cache.blocks) - 1
+	moved := cache.blocks[lastIndex]
+	moved.cacheIndex = evicted.cacheIndex
+	cache.blocks[moved.cacheIndex], cache.blocks[lastIndex] = moved, nil
+	cache.blocks = cache.blocks[:lastIndex]
+	cache.usedBytes -= evicted.getMemoryBytes()
+	evicted.slot.Store(nil)
+	evicted.slot = nil
+}
+
+func (cache *blockCache) evictChildrenLocked(parent *block) {
+	for index := range parent.children {
+		if child := parent.children[index].Load(); child != nil {
+			cache.evictLocked(child)
+		}
+	}
+}
+
+// evictTable takes the mutex once for each child of root, so that readers do not wait for all.
+func (cache *blockCache) evictTable(root *block) {
+	for index := range root.children {
+		cache.mutex.Lock()
+		if child := root.children[index].Load(); child != nil {
+			cache.evictLocked(child)
+		}
+		cache.mutex.Unlock()
+	}
+}
+
+func (cache *blockCache) getUsedBytes() int64 {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.usedBytes
+}

@@ -1,0 +1,184 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+const (
+	// A block ends before the record that would take it past blockBytes, or past
+	// minIndexRecordCount times the record's key, so that long keys do not inflate the index.
+	blockBytes          = 8 << 10
+	minIndexRecordCount = 16
+
+	writeBufferBytes = 512 << 10
+	// syncIntervalBytes bounds the data that one sync writes, which log syncs may queue behind.
+	syncIntervalBytes = 16 << 20
+)
+
+// blockBuilder collects the records of one level's next block.
+type blockBuilder struct {
+	records      []byte
+	count        int
+	lastOffset   int
+	maxTimestamp hlc.Timestamp
+}
+
+func (builder *blockBuilder) addRecord(entry *Entry) {
+	builder.lastOffset = len(builder.records)
+	builder.records = entry.AppendRecord(builder.records)
+	builder.count++
+	builder.maxTimestamp = max(builder.maxTimestamp, entry.Timestamp)
+}
+
+func (builder *blockBuilder) hasRoom(entry *Entry) bool {
+	return builder.count == 0 || len(builder.records)+entry.GetRecordSize() <= max(blockBytes, minIndexRecordCount*len(entry.Key))
+}
+
+// writerBuffers is the memory that writers reuse.
+type writerBuffers struct {
+	// levels[0] builds data blocks, and each later level the index of the one before.
+	levels [maxHeight + 1]blockBuilder
+	// hashes belong to the keys in levels[0].
+	hashes []uint64
+	// pending holds the stored blocks after Writer.writtenBytes.
+	pending []byte
+}
+
+var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
+
+// Writer writes one table.
+type Writer struct {
+	// writerBuffers is nil once the writer has ended.
+	*writerBuffers
+	store     *Store
+	number    Number
+	file      env.File
+	collector propertyCollector
+	height    int
+
+	writtenBytes, syncedBytes int64
+	err                       error
+}
+
+// CreateTable starts a table. The caller ends it with Finish or Abort.
+func (store *Store) CreateTable(number Number) (*Writer, error) {
+	file, err := store.files.fs.Create(store.files.getPath(number))
+	if err != nil {
+		return nil, fmt.Errorf("create table %d: %w", number, err)
+	}
+	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file}, nil
+}
+
+// Add appends entry, which must sort after the previous one.
+func (writer *Writer) Add(entry *Entry) error {
+	data := &writer.levels[0]
+	if !data.hasRoom(entry) {
+		writer.finishBlock(0)
+	}
+	if isNewKey := writer.collector.addEntry(entry); isNewKey || data.count == 0 {
+		writer.hashes = append(writer.hashes, hashKey(entry.Key))
+	}
+	data.addRecord(entry)
+	return writer.err
+}
+
+// finishBlock stores the level's block, and adds it to the level above.
+func (writer *Writer) finishBlock(level int) {
+	builder, parent := &writer.levels[level], &writer.levels[level+1]
+	var valueBuffer [512]byte
+	entry := Entry{Key: GetRecordKey(builder.records[builder.lastOffset:]), Timestamp: builder.maxTimestamp}
+	entry.Value = writer.storeBlock(builder.records).appendTo(valueBuffer[:0])
+	if level == 0 {
+		entry.Value, writer.hashes = appendFilter(entry.Value, writer.hashes), writer.hashes[:0]
+	}
+	if parent.count >= minIndexRecordCount && !parent.hasRoom(&entry) {
+		writer.finishBlock(level + 1)
+	}
+	parent.addRecord(&entry)
+	writer.height = max(writer.height, level+1)
+	*builder = blockBuilder{records: builder.records[:0]}
+}
+
+func (writer *Writer) storeBlock(records []byte) blockHandle {
+	if len(writer.pending) >= writeBufferBytes {
+		writer.writePending()
+	}
+	start := len(writer.pending)
+	offset := writer.writtenBytes + int64(start)
+	writer.pending = appendStoredBlock(writer.pending, records, offset)
+	return blockHandle{offset, int64(len(writer.pending) - start)}
+}
+
+// writePending writes a multiple of writeBufferBytes if it can, which fills large folios of the page cache.
+func (writer *Writer) writePending() {
+	count := len(writer.pending)
+	if count >= writeBufferBytes {
+		count -= count % writeBufferBytes
+	}
+	if writer.err == nil {
+		_, err := writer.file.WriteAt(writer.pending[:count], writer.writtenBytes)
+		if err == nil && writer.writtenBytes-writer.syncedBytes >= syncIntervalBytes {
+			writer.syncedBytes, err = writer.writtenBytes, writer.file.Sync()
+		}
+		writer.recordError(err)
+	}
+	writer.writtenBytes += int64(count)
+	writer.pending = writer.pending[:copy(writer.pending, writer.pending[count:])]
+}
+
+func (writer *Writer) recordError(err error) {
+	if err != nil && writer.err == nil {
+		writer.err = fmt.Errorf("write table %d: %w", writer.number, err)
+	}
+}
+
+// Finish syncs and opens a table that has at least one entry. The caller syncs the directory.
+func (writer *Writer) Finish() (*Table, error) {
+	if writer.collector.EntryCount == 0 {
+		writer.recordError(errors.New("it has no entry"))
+	} else {
+		writer.writeEnd()
+	}
+	if writer.err == nil {
+		writer.recordError(writer.file.Sync())
+	}
+	writer.Abort()
+	if writer.err != nil {
+		return nil, writer.err
+	}
+	return writer.store.OpenTable(writer.number)
+}
+
+func (writer *Writer) writeEnd() {
+	for level := 0; level < max(writer.height, 1); level++ {
+		writer.finishBlock(level)
+	}
+	var samples []byte
+	for _, sample := range writer.collector.Samples {
+		samples = (&Entry{Key: sample.Key, Timestamp: sample.Timestamp}).AppendRecord(samples)
+	}
+	end := footer{root: writer.storeBlock(writer.levels[writer.height].records), samples: writer.storeBlock(samples), height: writer.height}
+	writer.pending = end.appendTo(writer.pending, writer.number, &writer.collector.Properties)
+	for len(writer.pending) > 0 {
+		writer.writePending()
+	}
+}
+
+// Abort closes the file, unless the writer has ended. The caller removes it.
+func (writer *Writer) Abort() {
+	if writer.writerBuffers == nil {
+		return
+	}
+	writer.recordError(writer.file.Close())
+	for level := range writer.levels {
+		writer.levels[level] = blockBuilder{records: writer.levels[level].records[:0]}
+	}
+	writer.hashes, writer.pending = writer.hashes[:0], writer.pending[:0]
+	writerBufferPool.Put(writer.writerBuffers)
+	writer.writerBuffers = nil
+}
