@@ -31,6 +31,8 @@ type electionState struct {
 	successor     identity.ReplicaID
 	successorTerm uint64
 	nextQueryTime time.Duration
+	// leaderChangeTime is when the replica started, or last had a leader.
+	leaderChangeTime time.Duration
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
 }
@@ -38,6 +40,9 @@ type electionState struct {
 // handleLeaderChange brings the replica's role in line with Raft's.
 func (replica *Replica) handleLeaderChange() {
 	status := replica.raft.BasicStatus()
+	if replica.HasLeader() {
+		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
+	}
 	replica.leaderID = identity.ReplicaID(status.Lead)
 	isLeader := status.RaftState == raft.StateLeader
 	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.hardState.Term) {
@@ -202,7 +207,7 @@ func (replica *Replica) handleNotLeader(message *Message) {
 func (replica *Replica) handleMissing(message *Message) {
 	if message.From == replica.leaderID {
 		replica.forgetLeader()
-	} else if replica.leadership != nil {
+	} else if replica.leadership != nil || replica.isLongWithoutLeader() {
 		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
 	}
 }

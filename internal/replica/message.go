@@ -43,6 +43,9 @@ const (
 	KindMissing
 	// KindRemoved says that a committed descriptor no longer has the receiver.
 	KindRemoved
+	// KindApplied has the Index and LogTerm of the sender's last applied entry. Nonce is the
+	// generation of its descriptor.
+	KindApplied
 	kindLimit
 )
 
@@ -58,6 +61,9 @@ const (
 	flagNeedsMarker                          // The probe also asks the leader for a marker.
 	flagDiskFull                             // The sender's disk has no space for puts.
 	flagReject                               // Encodes Raft.Reject.
+
+	// flagNeedsSnapshot, on KindApplied, says that the sender's log lacks the receiver's entry.
+	flagNeedsSnapshot = flagNeedsMarker
 )
 
 // Message goes from one replica of a shard to another.

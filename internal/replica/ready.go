@@ -105,6 +105,9 @@ func (replica *Replica) stepRaft(message *raftpb.Message) {
 }
 
 func (replica *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
+	if raftMessage.GetTo() == 0 { // The response to the heartbeat of handleApplied.
+		return
+	}
 	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
 	if raftMessage.GetType() == raftpb.MsgVote && replica.isRecoveryTerm(raftMessage.GetTerm()) {
 		message.flags = flagRecovery
@@ -189,6 +192,8 @@ func (replica *Replica) HandleMessage(message *Message) {
 		replica.handleTermRequest(message)
 	case KindRecoveryRequest:
 		replica.startRecoveryElection(message.Term, message.hasFlag(flagForced))
+	case KindApplied:
+		replica.handleApplied(message)
 	case KindMissing:
 		replica.handleMissing(message)
 	}

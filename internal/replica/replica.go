@@ -110,6 +110,7 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 // Start makes the replica take part in its shard. A verified replica waits campaignDelay for a
 // leader before it campaigns.
 func (replica *Replica) Start(verification Verification, campaignDelay time.Duration) {
+	replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	replica.watchPeers(nil, replica.state.Descriptor)
 	replica.startVerification(verification)
 	replica.scheduleCampaign(campaignDelay)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // probeInterval is the period at which an unverified replica asks its peers for their status.
@@ -30,8 +31,10 @@ type Verification struct {
 	admission admission
 	recovery  recoveryState
 
-	replies       []probeReply
-	nextProbeTime time.Duration
+	// unlistedLeader is a leader that joined the shard after this replica's descriptor, or zero.
+	unlistedLeader identity.ReplicaID
+	replies        []probeReply
+	nextProbeTime  time.Duration
 	// startTime is when the replica stopped being verified.
 	startTime time.Duration
 }
@@ -138,6 +141,9 @@ func (replica *Replica) becomeVerified() {
 func (replica *Replica) admitRaftMessage(message *Message) bool {
 	verification, raftMessage := &replica.verification, message.Raft
 	messageType, term := raftMessage.GetType(), raftMessage.GetTerm()
+	if !verification.isVerified && message.hasFlag(flagLeader) && message.From.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
+		verification.unlistedLeader = message.From
+	}
 	switch {
 	case messageType == raftpb.MsgVote && message.hasFlag(flagRecovery):
 		replica.handleRecoveryVoteRequest(message)
@@ -185,9 +191,15 @@ func (replica *Replica) tickVerification(now time.Duration) {
 	if verification.admission.minTerm == 0 {
 		probe.flags = flagNeedsMarker
 	}
-	replica.broadcastMessage(probe)
+	sendToAll := func(message Message) {
+		replica.broadcastMessage(message)
+		if leader := verification.unlistedLeader; leader.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
+			replica.sendMessage(leader, &message)
+		}
+	}
+	sendToAll(probe)
 	if term := verification.admission.staleTerm; term != 0 && replica.hardState.Term <= term {
-		replica.broadcastMessage(Message{Kind: KindTermRequest, Term: term})
+		sendToAll(Message{Kind: KindTermRequest, Term: term})
 	}
 }
 

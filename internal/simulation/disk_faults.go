@@ -60,12 +60,12 @@ func injectFullDisk(target *machine, duration time.Duration) {
 
 // drawDamageTarget returns a running machine whose disk the fault model permits to damage, or nil.
 func (cluster *cluster) drawDamageTarget(preferred *machine) *machine {
-	if len(cluster.damaged) < maxDamagedCount || cluster.damaged[preferred] {
-		cluster.damaged[preferred] = true
+	if len(cluster.damaged) < maxDamagedCount || cluster.damaged[preferred.id] {
+		cluster.damaged[preferred.id] = true
 		return preferred
 	}
 	for _, machine := range cluster.listRunning() {
-		if cluster.damaged[machine] {
+		if cluster.damaged[machine.id] {
 			return machine
 		}
 	}

@@ -50,8 +50,10 @@ type cluster struct {
 	counts    Counts
 	failure   error
 	faultsEnd time.Duration
-	// damaged are the machines whose disk was lost, corrupted or replaced by an old copy.
-	damaged    map[*machine]bool
+	// duplicationEnd is when the network last could duplicate a message.
+	duplicationEnd time.Duration
+	// damaged are the nodes whose disk was lost, corrupted or replaced by an old copy.
+	damaged    map[identity.NodeID]bool
 	splitCount int
 	// stopEvent is the last event in which a node reported a fatal error.
 	stopEvent uint64
@@ -73,7 +75,7 @@ func Run(options Options) Result {
 func newCluster(options Options) *cluster {
 	world := simenv.NewWorld(options.Seed)
 	cluster := &cluster{
-		world: world, random: world.NewRandom(), log: options.Log, counts: Counts{}, damaged: map[*machine]bool{},
+		world: world, random: world.NewRandom(), log: options.Log, counts: Counts{}, damaged: map[identity.NodeID]bool{},
 		history: newHistory(), observed: newObservations(),
 	}
 	cluster.parameters = drawParameters(cluster.random, options.Faults)

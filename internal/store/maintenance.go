@@ -55,6 +55,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	physicalTime := store.options.Clock.GetPhysicalTime()
 	for local := range store.listReplicas() {
 		store.advanceErasure(local, physicalTime)
+		local.replica.OfferCatchUp()
 		if local.replica.IsLeader() {
 			store.proposeMaintenance(local, physicalTime, now)
 		} else if (uint64(local.id)+store.maintenance.sweepCount)%leaderQuerySweepCount == 0 {

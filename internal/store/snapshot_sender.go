@@ -51,7 +51,8 @@ func (store *Store) queueSnapshot(leader *replica.Replica, follower identity.Rep
 // isSnapshotNeeded reports whether the follower can still use the snapshot.
 func (store *Store) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
 	node := transfer.follower.GetNode()
-	return transfer.leader.IsLeader() && store.options.Liveness.IsLive(node) &&
+	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed()
+	return isResponsible && store.options.Liveness.IsLive(node) &&
 		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
 }
 

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// An election can depend on state that only a leader would send. A voter has no replica, because a
+// snapshot of the parent skipped the split or its tables were corrupt. Or the voters disagree on
+// who votes, because some do not know that a membership change was committed. Applied state is
+// committed whoever holds it, so replicas that have no leader pass it to each other.
+
+// catchUpDelay is how long a replica is without a leader before it exchanges state with its peers.
+const catchUpDelay = 400 * time.Millisecond
+
+// HasLeader reports whether the replica leads, or knows who does.
+func (replica *Replica) HasLeader() bool { return replica.leaderID != 0 }
+
+func (replica *Replica) isLongWithoutLeader() bool {
+	return !replica.HasLeader() && replica.host.Loop.GetMonotonicTime()-replica.election.leaderChangeTime >= catchUpDelay
+}
+
+// OfferCatchUp tells the peers of a replica without a leader what it has applied. Call it periodically.
+func (replica *Replica) OfferCatchUp() {
+	if replica.isLongWithoutLeader() {
+		replica.broadcastMessage(replica.makeAppliedMessage(0))
+	}
+}
+
+func (replica *Replica) makeAppliedMessage(flags messageFlags) Message {
+	state := replica.state
+	return Message{Kind: KindApplied, flags: flags, Nonce: state.Descriptor.Generation, Index: state.AppliedIndex, LogTerm: state.AppliedTerm}
+}
+
+// handleApplied brings the replica with the older descriptor up to the other's applied index.
+func (replica *Replica) handleApplied(message *Message) {
+	generation := replica.state.Descriptor.Generation
+	term, _ := replica.group.Term(message.Index)
+	switch {
+	case replica.HasLeader() || message.Nonce == generation:
+	case message.Nonce < generation && message.hasFlag(flagNeedsSnapshot):
+		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
+	case message.Nonce < generation:
+		replica.sendMessage(message.From, new(replica.makeAppliedMessage(0)))
+	case message.Index <= replica.hardState.Commit:
+	case term == message.LogTerm:
+		// The logs match up to the index. A heartbeat from no one commits it and names no leader.
+		replica.host.stats.PeerCommits++
+		replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(replica.hardState.Term), Commit: new(message.Index)})
+	default:
+		replica.sendMessage(message.From, new(replica.makeAppliedMessage(flagNeedsSnapshot)))
+	}
+}
