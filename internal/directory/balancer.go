@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -99,49 +100,56 @@ func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
 }
 
 func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, hasTransfers bool) {
-	mean := balancer.getMeanLoad()
-	var hotShardIDs []identity.ShardID
-	var busiestID identity.ShardID
+	mean, getRate := balancer.getMeanLoad(), balancer.meter.getRequestRate
+	var hotIDs, divisibleIDs []identity.ShardID
 	for _, replica := range shards {
 		shardID := replica.Descriptor.GetShardID()
-		rate := balancer.meter.getRequestRate(shardID)
-		if placement.IsHotShard(rate, mean) {
-			hotShardIDs = append(hotShardIDs, shardID)
+		if placement.IsHotShard(getRate(shardID), mean) {
+			hotIDs = append(hotIDs, shardID)
 		}
-		if rate > balancer.meter.getRequestRate(busiestID) {
-			busiestID = shardID
+		if placement.IsDivisible(getRate(shardID), mean) {
+			divisibleIDs = append(divisibleIDs, shardID)
 		}
 	}
 	balancer.hotRuns++
-	if len(hotShardIDs) == 0 {
+	if len(hotIDs) == 0 {
 		balancer.hotRuns = 0
 	}
 	balancer.stuckRuns++
-	if hasTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean, balancer.meter.getRequestRate(busiestID)) {
+	if hasTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean) {
 		balancer.stuckRuns = 0
 	}
-	switch {
-	case balancer.options.Loop.GetMonotonicTime() < balancer.nextLoadSplitTime:
-	case balancer.hotRuns >= hotRunCount:
-		for _, shardID := range hotShardIDs {
-			balancer.splitAtLoadMedian(shardID)
+	if balancer.options.Loop.GetMonotonicTime() < balancer.nextLoadSplitTime {
+		return
+	}
+	if balancer.hotRuns >= hotRunCount {
+		for _, shardID := range hotIDs {
+			if balancer.splitAtLoadMedian(shardID) {
+				balancer.stuckRuns = 0
+			}
 		}
-	case balancer.stuckRuns >= stuckRunCount:
-		balancer.stuckRuns = 0
-		balancer.splitAtLoadMedian(busiestID)
+	}
+	if balancer.stuckRuns >= stuckRunCount {
+		// The halves of the least busy shard are the most likely to fit on a peer.
+		slices.SortStableFunc(divisibleIDs, func(left, right identity.ShardID) int { return cmp.Compare(getRate(left), getRate(right)) })
+		if slices.ContainsFunc(divisibleIDs, balancer.splitAtLoadMedian) {
+			balancer.stuckRuns = 0
+		}
 	}
 }
 
-func (balancer *balancer) splitAtLoadMedian(shardID identity.ShardID) {
+// splitAtLoadMedian reports whether the shard has a key at which a split has begun.
+func (balancer *balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
 	key := balancer.options.Store.GetLoadSplitKey(shardID)
 	if len(key) == 0 {
-		return
+		return false
 	}
 	balancer.splitShard(shardID, [][]byte{key}, "load", func(childIDs []identity.ShardID, failure *pb.Error) {
 		if failure == nil {
 			balancer.recentSplits = append(balancer.recentSplits, [2]identity.ShardID{shardID, childIDs[0]})
 		}
 	})
+	return true
 }
 
 func (balancer *balancer) checkRecentSplits() {

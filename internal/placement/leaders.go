@@ -29,8 +29,8 @@ const (
 	// A shard above hotShardShare splits at once, and one above divisibleShardShare splits if its
 	// node stays above stuckLeaderLoad with nothing to transfer.
 	hotShardShare       = 0.75
-	divisibleShardShare = 0.25
-	stuckLeaderLoad     = 1.15
+	divisibleShardShare = 0.2
+	stuckLeaderLoad     = 1.12
 	minSplitRequestRate = 40
 	// A shard above largeShardShare of a node's mean bytes is too coarse for the planner.
 	largeShardShare = 0.125
@@ -56,7 +56,7 @@ func (load *LeaderLoad) Add(shardCount, requestRate float64) {
 // ShouldTransfer reports whether a leadership with requestRate should go from source to target.
 func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64) bool {
 	// The square root covers the sampling error of low rates.
-	margin := leaderMargin*mean.GetWeight() + math.Sqrt(source.RequestRate)
+	margin := max(leaderMargin*mean.GetWeight(), math.Sqrt(source.RequestRate))
 	isUneven := source.GetWeight() > highLeaderLoad*mean.GetWeight() || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
 	return isUneven && target.GetWeight()+requestRate+idleShardWeight+margin < source.GetWeight()
 }
@@ -108,11 +108,14 @@ func IsHotShard(requestRate float64, mean LeaderLoad) bool {
 	return requestRate > max(minSplitRequestRate, hotShardShare*mean.GetWeight())
 }
 
-// NeedsFinerShards reports whether a node that has nothing to transfer should split its busiest
-// shard, which has requestRate.
-func NeedsFinerShards(own, mean LeaderLoad, requestRate float64) bool {
-	return own.GetWeight() > stuckLeaderLoad*mean.GetWeight() &&
-		requestRate > max(minSplitRequestRate, divisibleShardShare*mean.GetWeight())
+// NeedsFinerShards reports whether a node that has nothing to transfer should split a shard.
+func NeedsFinerShards(own, mean LeaderLoad) bool {
+	return own.GetWeight() > stuckLeaderLoad*mean.GetWeight()
+}
+
+// IsDivisible reports whether halves of a shard would still matter for balance.
+func IsDivisible(requestRate float64, mean LeaderLoad) bool {
+	return requestRate > max(minSplitRequestRate, divisibleShardShare*mean.GetWeight())
 }
 
 // IsTooLargeToBalance reports whether a shard of shardBytes holds too much of a node's mean bytes.
