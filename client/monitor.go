@@ -234,7 +234,7 @@ func (monitor *monitor) pollRoute(route *pb.Route, connection *connection) {
 		defer cancel()
 		request := &pb.GetRoutesRequest{Span: pb.NewSpan(route.Shard.GetKeySpan())}
 		if response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, request); err == nil {
-			_ = client.installRoutes(response, connection.address) // A node of another cluster is ignored.
+			_ = client.installRoutes(response, connection.address, false) // A node of another cluster is ignored.
 		}
 		monitor.mutex.Lock()
 		defer monitor.mutex.Unlock()

@@ -83,7 +83,7 @@ func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetR
 	defer channel.Close()
 	response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
 	if err == nil {
-		err = client.installRoutes(response, address)
+		err = client.installRoutes(response, address, true)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", address, err)
@@ -93,7 +93,8 @@ func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetR
 
 // installRoutes merges the response that address sent. A known node keeps its address until it is
 // down: a node behind a proxy is reachable only at its endpoint, and the sender's view may be old.
-func (client *Client) installRoutes(response *pb.GetRoutesResponse, address string) error {
+// isComplete tells that the response covers every shard, and so names every node with a replica.
+func (client *Client) installRoutes(response *pb.GetRoutesResponse, address string, isComplete bool) error {
 	var removed []*connection
 	defer func() {
 		for _, connection := range removed {
@@ -112,7 +113,8 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	}
 	addresses[identity.NodeID(response.NodeId)] = address
 	maps.DeleteFunc(client.connections, func(node identity.NodeID, connection *connection) bool {
-		isRemoved := !connection.isUp() && addresses[node] != connection.address
+		current, isListed := addresses[node]
+		isRemoved := !connection.isUp() && current != connection.address && (isListed || isComplete)
 		if isRemoved {
 			removed = append(removed, connection)
 		}
