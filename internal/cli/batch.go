@@ -99,7 +99,10 @@ func readLines(reader io.Reader, visit func(line []byte) error) error {
 
 // decodeJSONLine refuses unknown and repeated fields, and text that is not UTF-8.
 func decodeJSONLine(line []byte, record any) error {
-	return json.Unmarshal(line, record, json.RejectUnknownMembers(true))
+	if err := json.Unmarshal(line, record, json.RejectUnknownMembers(true)); err != nil {
+		return fmt.Errorf("expected one JSON object with the documented fields on each line: %w", err)
+	}
+	return nil
 }
 
 // decodeData reverses encodeData for the JSON fields name and name_hex, of which one is required.

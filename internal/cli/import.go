@@ -110,6 +110,9 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 	if inputError == nil && load.header != nil && load.footer == nil {
 		inputError = errors.New("the export has no footer, so it is incomplete; finish it with 'tidemark export --resume'")
 	}
+	if inputError == nil && load.header == nil && load.rowCount == 0 {
+		inputError = errors.New("the file has no rows")
+	}
 	if load.sendChunk(); load.failure == nil {
 		load.finishChunk()
 	}
@@ -119,6 +122,8 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return load.failure
 	case load.failure != nil:
 		return fmt.Errorf("%w; to continue, run the command again with --skip-rows %d", load.failure, doneCount)
+	case inputError != nil && doneCount == 0:
+		return newInputError("%s: %w", path, inputError)
 	case inputError != nil:
 		return newInputError("%s: %w (%s before that are done, %d of them imported)", path, inputError, formatCount(doneCount, "row"), load.counts.ImportedCount)
 	case load.rowCount < flags.skipCount:

@@ -154,7 +154,14 @@ func TestNestedTombstonesStayOneRecordEach(t *testing.T) {
 		log.addRangeDelete(makeRowKey(0), makeRowKey(row), log.highest)
 	}
 	node := newTestNode(t, 0)
+	node.applyLog(firstShardID, log.entries[:180_000], false)
+	node.applyLog(firstShardID, log.entries[:198_000], false)
+	tree := node.machines[firstShardID].GetTree()
+	mergeTombstones := tree.PlanTombstoneMerge()
 	node.applyLog(firstShardID, log.entries, false)
+	mergeTombstones()
+	require.Nil(t, tree.PlanTombstoneMerge())
+	require.Equal(t, count, tree.GetStats().TombstoneCount)
 	node.writeCheckpoint(firstShardID)
 	node.crashAndReopen()
 	machine := node.machines[firstShardID]

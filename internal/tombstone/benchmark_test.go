@@ -86,6 +86,7 @@ func BenchmarkSeek(b *testing.B) {
 }
 
 // BenchmarkInsert builds an index of 100,000 tombstones in one batch and one at a time.
+// slowest-ms excludes the deferred merges.
 func BenchmarkInsert(b *testing.B) {
 	for _, shape := range overlapShapes {
 		tombstones := generateTombstones(shape, benchmarkTombstoneCount)
@@ -100,6 +101,7 @@ func BenchmarkInsert(b *testing.B) {
 						start := time.Now()
 						index = index.Insert(tombstones[position : position+batchLength])
 						slowest = max(slowest, time.Since(start))
+						index = index.MergeDeferred()(index)
 					}
 				}
 				b.ReportMetric(slowest.Seconds()*1000, "slowest-ms")

@@ -2,22 +2,26 @@ package tombstone
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// Level i holds at most firstLevelCapacity * levelGrowthFactor^i tombstones; the last has no limit.
 const (
-	firstLevelCapacity = 32
-	levelGrowthFactor  = 16
-	maxLevelCount      = 6
+	maxLevelCount = 7
+	// deferredLevel holds what overflowed the small levels, until MergeDeferred moves it to the large ones.
+	deferredLevel = 3
+	// maxDeferredCount exceeds one overflow. A larger batch pays for its own merge.
+	maxDeferredCount = 1 << 14
 )
+
+var levelCapacities = [maxLevelCount]int{1 << 5, 1 << 9, 1 << 13, deferredLevel: 0, 1 << 17, 1 << 21, math.MaxInt}
 
 // Index is an immutable set of tombstones. It is safe for concurrent use, and nil is the empty set.
 //
-// It consists of a few disjoint, static levels of increasing capacity, and an insert merges only the
+// It consists of a few disjoint, static levels of increasing capacity, and Insert merges only the
 // small ones. The layout depends on the order of insertion, but no result does, because a cutoff
 // is a maximum over all levels.
 type Index struct {
@@ -84,15 +88,48 @@ func (index *Index) Insert(batch []Tombstone) *Index {
 	merged := makeLevel(slices.CompactFunc(added, func(first, second *Tombstone) bool { return compareTombstones(first, second) == 0 }))
 	result := new(Index)
 	copy(result.levels[:], index.getLevels())
-	for position, capacity := 0, firstLevelCapacity; ; position, capacity = position+1, capacity*levelGrowthFactor {
-		if existing := result.levels[position]; existing != nil {
-			merged, result.levels[position] = mergeLevels(existing, merged), nil
+	result.addLevel(merged, 0)
+	return result
+}
+
+// addLevel merges added with the levels from position on, until the result fits in one.
+func (index *Index) addLevel(added *level, position int) {
+	for ; ; position++ {
+		existing := index.levels[position]
+		if existing != nil {
+			added, index.levels[position] = mergeLevels(existing, added), nil
 		}
-		if len(merged.records) <= capacity || position == maxLevelCount-1 {
-			merged.tree = buildCutoffTree(merged.records, merged.getLeafCount())
-			result.levels[position] = merged
-			return result
+		isDeferred := position == deferredLevel && existing == nil && len(added.records) <= maxDeferredCount
+		if isDeferred || len(added.records) <= levelCapacities[position] {
+			added.tree = buildCutoffTree(added.records, added.getLeafCount())
+			index.levels[position] = added
+			return
 		}
+	}
+}
+
+// HasDeferredMerge reports whether Insert has left work for MergeDeferred. If that is never called,
+// a later Insert does the work, in time linear in the size of the index.
+func (index *Index) HasDeferredMerge() bool {
+	return index != nil && index.levels[deferredLevel] != nil
+}
+
+// MergeDeferred does the deferred work, and is meant for a background task. It returns a function that
+// applies the result to a later version of the index in constant time, without changing its contents.
+func (index *Index) MergeDeferred() (adopt func(live *Index) *Index) {
+	if !index.HasDeferredMerge() {
+		return func(live *Index) *Index { return live }
+	}
+	merged, deferred := *index, *index.levels[deferredLevel]
+	merged.levels[deferredLevel] = nil
+	merged.addLevel(&deferred, deferredLevel+1)
+	return func(live *Index) *Index {
+		if live == nil || !slices.Equal(live.levels[deferredLevel:], index.levels[deferredLevel:]) {
+			return live
+		}
+		result := merged
+		copy(result.levels[:deferredLevel], live.levels[:])
+		return &result
 	}
 }
 
@@ -125,24 +162,6 @@ func (index *Index) Clip(span keyspan.Span) *Index {
 		return index
 	}
 	return new(Index).Insert(clipped)
-}
-
-// ListMissingFrom returns the tombstones that other lacks. It skips the levels that the two share,
-// so it is fast if the index was derived from other by Insert. A writer uses it to adopt the result
-// of a Filter that ran in the background: filtered.Insert(live.ListMissingFrom(base)).
-func (index *Index) ListMissingFrom(other *Index) []Tombstone {
-	var missing []Tombstone
-	for _, level := range index.getLevels() {
-		if level == nil || slices.Contains(other.getLevels(), level) {
-			continue
-		}
-		for position := range level.records {
-			if tombstone := level.getTombstone(&level.records[position]); !other.containsTombstone(&tombstone) {
-				missing = append(missing, tombstone)
-			}
-		}
-	}
-	return missing
 }
 
 // GetMinCutoff returns the lowest cutoff that a read at readTimestamp finds for any key of span.

@@ -126,21 +126,34 @@ func TestOrderAndRepetitionDoNotMatter(t *testing.T) {
 	})
 }
 
-func TestBackgroundFilterKeepsConcurrentInserts(t *testing.T) {
+func TestFilterKeepsTheSelectedTombstones(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		tombstones, threshold := drawTombstones(t), drawTimestamp(t)
 		isKept := func(tombstone Tombstone) bool { return tombstone.Commit > threshold || tombstone.Cutoff%2 == 0 }
-		added := rapid.SliceOfN(tombstoneGenerator, 0, 5).Draw(t, "added")
-		for index := range added {
-			added[index].ID.ClientID = 2
-		}
-		base := new(Index).Insert(tombstones)
-		live := base.Insert(added)
-		expected := append(slices.DeleteFunc(tombstones, func(tombstone Tombstone) bool { return !isKept(tombstone) }), added...)
-		actual := base.Filter(isKept).Insert(live.ListMissingFrom(base))
+		actual := new(Index).Insert(tombstones).Filter(isKept)
+		expected := slices.DeleteFunc(tombstones, func(tombstone Tombstone) bool { return !isKept(tombstone) })
 		require.Equal(t, new(Index).Insert(expected).GetCount(), actual.GetCount())
 		requireMatchesRule(t, actual, expected)
 	})
+}
+
+func TestDeferredMergeKeepsConcurrentInserts(t *testing.T) {
+	tombstones := generateTombstones("shuffled-cutoffs", 40_000)
+	base := new(Index).Insert(tombstones[:20_000]).Insert(tombstones[20_000:29_000])
+	require.True(t, base.HasDeferredMerge())
+	adopt := base.MergeDeferred()
+	// The larger insert does the merge itself, so the background result is outdated.
+	for _, count := range []int{29_100, 40_000} {
+		index := adopt(base.Insert(tombstones[29_000:count]))
+		require.False(t, index.HasDeferredMerge())
+		require.Equal(t, tombstones[:count], slices.Collect(index.All()))
+		for _, checked := range []*Index{base, index} {
+			cursor := checked.NewCursor(firstCommit + 25_000)
+			for row := 0; row < benchmarkRowCount; row += 997 {
+				require.Equal(t, findCutoffLinear(tombstones, makeRowKey(row), firstCommit+25_000), cursor.Seek(makeRowKey(row)))
+			}
+		}
+	}
 }
 
 func TestClipKeepsOnlyTheSpan(t *testing.T) {
