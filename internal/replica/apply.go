@@ -14,12 +14,17 @@ const (
 	maxInlineApplyBytes = 64 << 10
 	// applyTaskBytes is the size at which a task takes no further replica.
 	applyTaskBytes = 256 << 10
+	// followerBatchBytes is how much a follower that nobody waits for lets accumulate until the next
+	// tick. Inserting a batch finds more of the write buffer in the processor's cache.
+	followerBatchBytes = 512 << 10
 )
 
 // applyState orders a replica's applies.
 type applyState struct {
 	// queue holds committed entries that no job has taken.
 	queue     []*raftpb.Entry
+	// newBytes is the size of the entries that were queued since the last job began.
+	newBytes int
 	isRunning bool
 }
 
@@ -44,7 +49,20 @@ func (replica *Replica) queueEntries(entries []*raftpb.Entry) {
 	} else {
 		replica.apply.queue = append(replica.apply.queue, entries...)
 	}
-	replica.requestApply()
+	for _, entry := range entries {
+		replica.apply.newBytes += len(entry.Data)
+	}
+	replica.requestApplyIfUrgent()
+}
+
+// requestApplyIfUrgent applies the queue now if something waits for it, and otherwise at the next tick.
+func (replica *Replica) requestApplyIfUrgent() {
+	if replica.leadership != nil || replica.leaderID == 0 || !replica.verification.isVerified || len(replica.reads.waiting) > 0 ||
+		len(replica.descriptorChangeIndexes) > 0 || replica.apply.newBytes >= followerBatchBytes {
+		replica.requestApply()
+	} else if len(replica.apply.queue) > 0 {
+		replica.requestTick()
+	}
 }
 
 func (replica *Replica) requestApply() {
@@ -121,7 +139,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 	if replica.apply.queue = queue[count:]; count == len(queue) {
 		replica.apply.queue = nil
 	}
-	replica.apply.isRunning = true
+	replica.apply.isRunning, replica.apply.newBytes = true, 0
 	replica.taskCount++
 	return job
 }
@@ -171,7 +189,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 	}
 	replica.resumeTransfer()
 	replica.startCheckpoint()
-	replica.requestApply()
+	replica.requestApplyIfUrgent()
 }
 
 // reportLeaderState tells the listener about a new leadership and about unfinished work.

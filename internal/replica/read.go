@@ -129,6 +129,7 @@ func (replica *Replica) advanceRead(read *read) {
 		} else if replica.leadership == nil && len(replica.reads.waiting) == 1 {
 			replica.repeatTimestampRequest()
 		}
+		replica.requestApply()
 		replica.requestTick()
 	case read.done == nil:
 		if host.readyReads = append(host.readyReads, read); len(host.readyReads) == 1 {

@@ -182,6 +182,7 @@ func (replica *Replica) handleTick() {
 	now := replica.host.Loop.GetMonotonicTime()
 	replica.tickVerification(now)
 	replica.tickReads(now)
+	replica.requestApply()
 	if replica.leadership != nil {
 		replica.tickLeader(now)
 	}
