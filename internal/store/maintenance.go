@@ -55,6 +55,9 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	physicalTime := store.options.Clock.GetPhysicalTime()
 	for local := range store.listReplicas() {
 		store.advanceErasure(local, physicalTime)
+		if merge := local.replica.GetMachine().GetTree().PlanTombstoneMerge(); merge != nil {
+			store.options.Executor.Submit(env.TaskBackground, merge)
+		}
 		local.replica.OfferCatchUp()
 		if local.replica.IsLeader() {
 			store.proposeMaintenance(local, physicalTime, now)
