@@ -1,50 +1,74 @@
 package lsm
 
 import (
-	"bytes"
-
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-const bufferBatchSize = 64
+// The number of references that a cursor copies each time it takes the index's mutex.
+const (
+	getBatchSize  = 2
+	scanBatchSize = 60
+	bulkBatchSize = 1024
+)
 
 // bufferCursor yields a write buffer's entries within a span. It may omit those that are added
 // after it was opened.
 type bufferCursor struct {
+	chunks   chunkList
+	batch    []recordReference
+	position int
+	// entry is the last one returned. The next batch starts after it.
+	entry table.Entry
+
 	buffer    *writeBuffer
-	isReverse bool
-	// span holds the keys that no batch has covered yet. A batch holds all versions of its keys.
-	span        keyspan.Span
-	isExhausted bool
+	span      keyspan.Span
+	batchSize int
 	// Subtrees within hiddenInterval that hiddenCutoff covers are omitted.
 	hiddenInterval keyspan.Span
 	hiddenCutoff   hlc.Timestamp
 
-	chunks    [][]byte
-	batch     []recordReference
-	position  int
-	entry     table.Entry
-	successor []byte
+	isReverse, isResuming, isLastBatch bool
 }
 
-func (cursor *bufferCursor) open(buffer *writeBuffer, span keyspan.Span, isReverse bool) {
-	cursor.buffer, cursor.span, cursor.isReverse, cursor.isExhausted = buffer, span, isReverse, span.IsEmpty()
+// open positions a closed cursor. In table.ModeBulk the buffer must be frozen.
+func (cursor *bufferCursor) open(buffer *writeBuffer, span keyspan.Span, mode table.Mode) {
+	cursor.buffer, cursor.span, cursor.isReverse, cursor.batchSize = buffer, span, mode == table.ModeReverse, scanBatchSize
+	switch {
+	case span.IsEmpty():
+		cursor.isLastBatch = true
+		return
+	case mode == table.ModeGet:
+		cursor.batchSize = getBatchSize
+	case mode == table.ModeBulk && len(span.Start) == 0 && span.IsUnbounded() && !buffer.isMostlyIndexed():
+		// A flush of the whole buffer needs no index. The parts of a split share one.
+		cursor.chunks, cursor.batch, cursor.isLastBatch = buffer.chunks, buffer.chunks.appendSorted(cursor.batch, buffer.references), true
+		return
+	case mode == table.ModeBulk:
+		cursor.batchSize = bulkBatchSize
+	}
+	cursor.readBatch()
 }
 
 // Close drops the cursor's references, so that it can be pooled.
-func (cursor *bufferCursor) Close() {
-	*cursor = bufferCursor{batch: cursor.batch[:0], successor: cursor.successor}
-}
+func (cursor *bufferCursor) Close() { *cursor = bufferCursor{batch: cursor.batch[:0]} }
 
 // Next returns nil after the last entry.
 func (cursor *bufferCursor) Next() *table.Entry {
-	if cursor.position == len(cursor.batch) && !cursor.readBatch() {
-		return nil
+	for cursor.position == len(cursor.batch) {
+		if cursor.isLastBatch {
+			return nil
+		}
+		cursor.isResuming = true
+		cursor.readBatch()
 	}
-	cursor.entry.DecodeRecord(getRecord(cursor.chunks, cursor.batch[cursor.position]))
+	if ahead := cursor.position + prefetchDistance; ahead < len(cursor.batch) {
+		cursor.chunks.prefetchRecord(cursor.batch[ahead])
+	}
+	cursor.entry.DecodeRecord(cursor.chunks.getRecord(cursor.batch[cursor.position]))
 	cursor.position++
 	return &cursor.entry
 }
@@ -57,62 +81,64 @@ func (cursor *bufferCursor) SkipHidden(interval keyspan.Span, cutoff hlc.Timesta
 // GetError returns nil, because reading memory cannot fail.
 func (*bufferCursor) GetError() error { return nil }
 
-func (cursor *bufferCursor) readBatch() bool {
+func (cursor *bufferCursor) readBatch() {
 	cursor.batch, cursor.position = cursor.batch[:0], 0
-	if cursor.isExhausted {
-		return false
+	index := cursor.buffer.lockIndex()
+	cursor.chunks = index.chunks
+	hasEnd := !cursor.span.IsUnbounded() || (cursor.isResuming && cursor.isReverse)
+	cursor.isLastBatch = index.root == nil || cursor.collectRecords(index.root, true, hasEnd, nodeBounds{})
+	cursor.buffer.indexMutex.Unlock()
+	for _, reference := range cursor.batch[:min(prefetchDistance, len(cursor.batch))] {
+		cursor.chunks.prefetchRecord(reference)
 	}
-	buffer := cursor.buffer
-	buffer.mutex.RLock()
-	cursor.chunks = buffer.chunks
-	cursor.isExhausted = buffer.root == nil || cursor.collectChildren(buffer.root, true, !cursor.span.IsUnbounded(), nodeBounds{})
-	buffer.mutex.RUnlock()
-	if !cursor.isExhausted {
-		lastKey := cursor.getKey(cursor.batch[len(cursor.batch)-1])
-		if cursor.isReverse {
-			cursor.span.End, cursor.isExhausted = lastKey, len(lastKey) == 0
-		} else {
-			cursor.successor = append(append(cursor.successor[:0], lastKey...), 0)
-			cursor.span.Start = cursor.successor
-		}
-	}
-	return len(cursor.batch) > 0
 }
 
-func (cursor *bufferCursor) getKey(reference recordReference) []byte {
-	return table.GetRecordKey(getRecord(cursor.chunks, reference))
-}
-
-// findRange returns the indexes of the span's bounds in current. hasStart and hasEnd say whether
-// they are within the node's bounds.
+// findRange returns the positions in current of the bounds of what remains to be read. hasStart and
+// hasEnd say whether they are within the node's bounds.
 func (cursor *bufferCursor) findRange(current *node, hasStart, hasEnd bool) (low, high int) {
-	high = int(current.count)
-	if hasStart {
-		low, _ = cursor.buffer.findKey(current, cursor.span.Start)
+	index, high := &cursor.buffer.index, int(current.count)
+	if hasStart && cursor.isResuming && !cursor.isReverse {
+		low, _ = index.findEntry(current, &cursor.entry, 1)
+	} else if hasStart {
+		low, _ = index.findKey(current, cursor.span.Start)
 	}
-	if hasEnd {
-		high, _ = cursor.buffer.findKey(current, cursor.span.End)
+	if hasEnd && cursor.isResuming && cursor.isReverse {
+		high, _ = index.findEntry(current, &cursor.entry, 0)
+	} else if hasEnd {
+		high, _ = index.findKey(current, cursor.span.End)
 	}
 	return low, high
 }
 
-// collectChildren adds the subtree's entries to the batch. It returns false if the batch is full.
-func (cursor *bufferCursor) collectChildren(parent *innerNode, hasStart, hasEnd bool, parentBounds nodeBounds) bool {
-	low, high := cursor.findRange(&parent.node, hasStart, hasEnd)
-	for step := range high - low + 1 {
-		index := low + step
+// collectRecords adds the subtree's entries to the batch. It returns false if the batch is full.
+func (cursor *bufferCursor) collectRecords(current *node, hasStart, hasEnd bool, bounds nodeBounds) bool {
+	prefetch.LoadValue(current.children)
+	low, high := cursor.findRange(current, hasStart, hasEnd)
+	if current.children == nil {
+		count := min(high-low, cursor.batchSize-len(cursor.batch))
 		if cursor.isReverse {
-			index = high - step
-		}
-		child, bounds := parent.children[index], parentBounds.narrowToChild(parent, index)
-		childHasStart, childHasEnd := hasStart && index == low, hasEnd && index == high
-		switch {
-		case cursor.hiddenCutoff != 0 && cursor.isHidden(child, bounds):
-		case parent.hasLeaves:
-			if !cursor.collectEntries(child, childHasStart, childHasEnd) {
-				return false
+			for position := high - 1; position >= high-count; position-- {
+				cursor.batch = append(cursor.batch, current.records[position])
 			}
-		case !cursor.collectChildren(parent.getInnerChild(index), childHasStart, childHasEnd, bounds):
+		} else {
+			cursor.batch = append(cursor.batch, current.records[low:low+count]...)
+		}
+		return len(cursor.batch) < cursor.batchSize
+	}
+	position, step := low, 1
+	if cursor.isReverse {
+		position, step = high, -1
+	}
+	prefetch.LoadValue(current.children[position])
+	for ; low <= position && position <= high; position += step {
+		if next := position + step; low <= next && next <= high {
+			prefetch.LoadValue(current.children[next])
+		}
+		child, childBounds := current.children[position], bounds.narrowToChild(current, position)
+		if cursor.hiddenCutoff != 0 && cursor.isHidden(child, childBounds) {
+			continue
+		}
+		if !cursor.collectRecords(child, hasStart && position == low, hasEnd && position == high, childBounds) {
 			return false
 		}
 	}
@@ -121,47 +147,5 @@ func (cursor *bufferCursor) collectChildren(parent *innerNode, hasStart, hasEnd 
 
 func (cursor *bufferCursor) isHidden(current *node, bounds nodeBounds) bool {
 	return tombstone.CoversVersion(cursor.hiddenCutoff, current.maxTimestamp) && bounds.lower != nil && bounds.upper != nil &&
-		cursor.hiddenInterval.ContainsKey(cursor.getKey(*bounds.lower)) && cursor.hiddenInterval.EndsAfter(cursor.getKey(*bounds.upper))
-}
-
-func (cursor *bufferCursor) collectEntries(leaf *node, hasStart, hasEnd bool) bool {
-	low, high := cursor.findRange(leaf, hasStart, hasEnd)
-	for step := range high - low {
-		index := low + step
-		if cursor.isReverse {
-			index = high - 1 - step
-		}
-		reference := leaf.records[index]
-		if count := len(cursor.batch); count >= bufferBatchSize && !bytes.Equal(cursor.getKey(reference), cursor.getKey(cursor.batch[count-1])) {
-			return false
-		}
-		cursor.batch = append(cursor.batch, reference)
-	}
-	return true
-}
-
-// sampleKeys passes about sampleCount evenly spaced keys to visit, each with the raw bytes that it represents.
-func (buffer *writeBuffer) sampleKeys(sampleCount int, visit func(key []byte, weight float64)) {
-	buffer.mutex.RLock()
-	defer buffer.mutex.RUnlock()
-	if buffer.root == nil {
-		return
-	}
-	var sampleNode func(current *innerNode, weight float64)
-	sampleNode = func(current *innerNode, weight float64) {
-		weight /= float64(current.count + 1)
-		for index, child := range current.children[:current.count+1] {
-			switch {
-			case weight*float64(sampleCount) < float64(buffer.rawBytes):
-				visit(buffer.getKey(child.records[child.count/2]), weight)
-			case !current.hasLeaves:
-				sampleNode(current.getInnerChild(index), weight)
-			default:
-				for _, reference := range child.records[:child.count] {
-					visit(buffer.getKey(reference), weight/float64(child.count))
-				}
-			}
-		}
-	}
-	sampleNode(buffer.root, float64(buffer.rawBytes))
+		cursor.hiddenInterval.ContainsKey(cursor.chunks.getKey(*bounds.lower)) && cursor.hiddenInterval.EndsAfter(cursor.chunks.getKey(*bounds.upper))
 }

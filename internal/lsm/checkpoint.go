@@ -30,7 +30,7 @@ func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp
 	defer tree.tombstoneMutex.Unlock()
 	checkpoint.added = slices.Clip(tree.unpublished)
 	tree.updateView(func(next *View) {
-		if tree.active.root != nil {
+		if !tree.active.isEmpty() {
 			tree.active = &writeBuffer{}
 			next.buffers = append(slices.Clip(next.buffers), tree.active)
 		}
@@ -52,7 +52,7 @@ func (checkpoint *Checkpoint) Publish() error {
 	if view == nil {
 		return ErrClosed
 	}
-	builder, flushed, err := checkpoint.flushBuffers(view.version, view.span)
+	builder, flushed, err := checkpoint.flushBuffers(view.version, keyspan.Span{})
 	defer builder.releaseTable()
 	if err != nil {
 		return err

@@ -33,10 +33,14 @@ type merger struct {
 	bufferCursors []bufferCursor
 	tableCursors  []table.Cursor
 	tombstones    tombstone.Cursor
-	hasTombstones bool
-	isReverse     bool
-	isStarted     bool
-	err           error
+	// If hasUniformCutoff is set, uniformCutoff is the cutoff over every key of the span.
+	hasUniformCutoff bool
+	uniformCutoff    hlc.Timestamp
+	isReverse        bool
+	isStarted        bool
+	err              error
+	// keySuccessor is the scratch space of gets.
+	keySuccessor []byte
 }
 
 var mergerPool = sync.Pool{New: func() any { return &merger{} }}
@@ -62,22 +66,30 @@ func resizeCursors[T any](cursors []T, count int) []T {
 func openMerger(input *mergeInput) *merger {
 	merger := mergerPool.Get().(*merger)
 	merger.isReverse = input.mode == table.ModeReverse
-	if merger.hasTombstones = input.tombstones.GetCount() > 0; merger.hasTombstones {
-		merger.tombstones = input.tombstones.NewCursor(input.timestamp)
-	}
 	merger.bufferCursors = resizeCursors(merger.bufferCursors, len(input.buffers))
 	for index, buffer := range input.buffers {
-		merger.bufferCursors[index].open(buffer, input.span, merger.isReverse)
-		merger.addSource(&merger.bufferCursors[index])
+		merger.bufferCursors[index].open(buffer, input.span, input.mode)
+	}
+	merger.hasUniformCutoff, merger.uniformCutoff = true, 0
+	merger.tombstones = input.tombstones.NewCursor(input.timestamp)
+	if input.tombstones.GetCount() > 0 {
+		cutoff := merger.tombstones.Seek(input.span.Start)
+		if merger.hasUniformCutoff = merger.tombstones.GetInterval().ContainsSpan(input.span); merger.hasUniformCutoff {
+			merger.uniformCutoff = cutoff
+		}
 	}
 	merger.tableCursors = resizeCursors(merger.tableCursors, len(input.tables))
 	for index := range input.tables {
 		source := input.tables[index].file.Table
 		isNeeded := input.mode == table.ModeBulk || source.MinTimestamp <= input.timestamp
-		if isNeeded && !input.span.IsEmpty() && source.Span.Overlaps(input.span) {
+		if isNeeded && !tombstone.CoversVersion(merger.uniformCutoff, source.MaxTimestamp) && !input.span.IsEmpty() && source.Span.Overlaps(input.span) {
 			merger.tableCursors[index].Open(source, input.span, input.mode)
 			merger.addSource(&merger.tableCursors[index])
 		}
+	}
+	// The buffers' records were prefetched while the tables were searched.
+	for index := range merger.bufferCursors {
+		merger.addSource(&merger.bufferCursors[index])
 	}
 	return merger
 }
@@ -118,7 +130,11 @@ func (merger *merger) nextEntry() *table.Entry {
 			return nil
 		}
 		first := &merger.sources[0]
-		if !merger.hasTombstones || !merger.tombstones.IsHidden(first.entry.Key, first.entry.Timestamp) {
+		if merger.hasUniformCutoff {
+			if !tombstone.CoversVersion(merger.uniformCutoff, first.entry.Timestamp) {
+				return first.entry
+			}
+		} else if !merger.tombstones.IsHidden(first.entry.Key, first.entry.Timestamp) {
 			return first.entry
 		}
 		cutoff := merger.tombstones.Seek(first.entry.Key)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -23,11 +24,12 @@ import (
 )
 
 var (
-	benchmarkSeed     = flag.Uint64("seed", 1, "seed of BenchmarkMessaging")
-	benchmarkBuffer   = flag.Int64("buffer-mib", 192, "write buffer budget of BenchmarkMessaging")
-	benchmarkCache    = flag.Int64("cache-mib", 256, "block cache of BenchmarkMessaging")
-	benchmarkErasure  = flag.Duration("erasure-lag", 60*time.Second, "how far erasure may lag the GC threshold in BenchmarkMessaging")
-	benchmarkDuration = flag.Duration("simulated", 200*time.Second, "simulated time that BenchmarkMessaging measures, after as much warm-up")
+	benchmarkSeed      = flag.Uint64("seed", 1, "seed of BenchmarkMessaging")
+	benchmarkBuffer    = flag.Int64("buffer-mib", 192, "write buffer budget of BenchmarkMessaging")
+	benchmarkHugePages = flag.Bool("huge-pages", true, "back the heap of BenchmarkMessaging with huge pages, as a node does")
+	benchmarkCache     = flag.Int64("cache-mib", 256, "block cache of BenchmarkMessaging")
+	benchmarkErasure   = flag.Duration("erasure-lag", 60*time.Second, "how far erasure may lag the GC threshold in BenchmarkMessaging")
+	benchmarkDuration  = flag.Duration("simulated", 200*time.Second, "simulated time that BenchmarkMessaging measures, after as much warm-up")
 )
 
 // One node of five, at a quarter of the size of the main job: it stores every shard and serves the
@@ -96,6 +98,9 @@ type messagingCounters struct {
 }
 
 func newMessagingNode(b *testing.B) *messagingNode {
+	if *benchmarkHugePages {
+		osenv.EnableHugePages(4 << 30)
+	}
 	engine, _, err := Open(Options{FS: osfs.New(), Directory: b.TempDir(), BlockCacheBytes: *benchmarkCache << 20})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })

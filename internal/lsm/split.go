@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	bufferSampleCount = 64
+	bufferSampleCount = 128
 	// A split key lies between these fractions of a tree's bytes.
 	minSplitFraction, maxSplitFraction = 0.4, 0.6
 )

@@ -9,6 +9,9 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
+// maxSteppedVersionCount is how many versions of one key a scan reads before it seeks past them.
+const maxSteppedVersionCount = 64
+
 // View reads a tree. It shows every write that preceded AcquireView, and may show later ones.
 // It is safe for concurrent use.
 type View struct {
@@ -27,65 +30,109 @@ func (view *View) GetSpan() keyspan.Span { return view.span }
 // GetGCThreshold returns the lowest timestamp at which the view can be read.
 func (view *View) GetGCThreshold() hlc.Timestamp { return view.gcThreshold }
 
-func (view *View) openMerger(span keyspan.Span, readTimestamp hlc.Timestamp, mode table.Mode) *merger {
-	return openMerger(&mergeInput{view.buffers, view.tables, view.tombstones, span.Intersect(view.span), readTimestamp, mode})
+// findVersion returns the newest version of key at or below readTimestamp, whether or not it is
+// hidden. Its timestamp is zero if there is none.
+func (view *View) findVersion(key []byte, readTimestamp hlc.Timestamp) (newest table.Entry, err error) {
+	if !view.span.ContainsKey(key) {
+		return newest, nil
+	}
+	merger := mergerPool.Get().(*merger)
+	merger.bufferCursors, merger.tableCursors = resizeCursors(merger.bufferCursors, 1), resizeCursors(merger.tableCursors, 1)
+	merger.keySuccessor = append(append(merger.keySuccessor[:0], key...), 0)
+	span := keyspan.Span{Start: merger.keySuccessor[:len(key)], End: merger.keySuccessor}
+	searchSource := func(cursor entryCursor) {
+		entry := cursor.Next()
+		for entry != nil && entry.Timestamp > readTimestamp {
+			entry = cursor.Next()
+		}
+		if entry != nil && entry.CompareVersions(&newest) < 0 {
+			newest = *entry
+		}
+		merger.err = cursor.GetError()
+		cursor.Close()
+	}
+	for _, buffer := range view.buffers {
+		merger.bufferCursors[0].open(buffer, span, table.ModeGet)
+		searchSource(&merger.bufferCursors[0])
+	}
+	for index := len(view.tables) - 1; index >= 0 && merger.err == nil; index-- {
+		source := view.tables[index].file.Table
+		if source.MinTimestamp <= readTimestamp && source.MaxTimestamp >= newest.Timestamp && source.Span.ContainsKey(key) {
+			merger.tableCursors[0].Open(source, span, table.ModeGet)
+			searchSource(&merger.tableCursors[0])
+		}
+	}
+	return newest, merger.close()
+}
+
+// findRow returns the version of key that is visible at readTimestamp, if any.
+func (view *View) findRow(key []byte, readTimestamp hlc.Timestamp) (_ table.Entry, found bool, _ error) {
+	newest, err := view.findVersion(key, readTimestamp)
+	if err != nil || newest.Timestamp == 0 || newest.IsDelete {
+		return newest, false, err
+	}
+	cursor := view.tombstones.NewCursor(readTimestamp)
+	return newest, !cursor.IsHidden(key, newest.Timestamp), nil
 }
 
 // Get returns a copy of the value that key has at readTimestamp, and the version's timestamp.
 func (view *View) Get(key []byte, readTimestamp hlc.Timestamp) (value []byte, timestamp hlc.Timestamp, found bool, err error) {
-	merger := view.openMerger(keyspan.FromKey(key), readTimestamp, table.ModeGet)
-	entry := merger.nextEntry()
-	for entry != nil && entry.Timestamp > readTimestamp {
-		entry = merger.nextEntry()
+	row, found, err := view.findRow(key, readTimestamp)
+	if !found {
+		return nil, 0, false, err
 	}
-	if entry != nil && !entry.IsDelete {
-		value, timestamp, found = bytes.Clone(entry.Value), entry.Timestamp, true
-	}
-	return value, timestamp, found, merger.close()
+	return bytes.Clone(row.Value), row.Timestamp, true, nil
 }
 
 // Scan calls visit for each row that span has at readTimestamp, in key order or its reverse,
 // until visit returns false. The key and value are valid only during the call.
 func (view *View) Scan(span keyspan.Span, readTimestamp hlc.Timestamp, reverse bool, visit func(key, value []byte, timestamp hlc.Timestamp) bool) error {
+	input := mergeInput{view.buffers, view.tables, view.tombstones, span.Intersect(view.span), readTimestamp, table.ModeForward}
 	if reverse {
-		merger := view.openMerger(span, readTimestamp, table.ModeReverse)
-		merger.scanReverse(readTimestamp, visit)
-		return merger.close()
+		input.mode = table.ModeReverse
 	}
-	merger := view.openMerger(span, readTimestamp, table.ModeForward)
-	merger.scanForward(readTimestamp, visit)
-	return merger.close()
-}
-
-func (merger *merger) scanForward(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) {
-	var key []byte
-	hasKey := false
-	for entry := merger.nextEntry(); entry != nil; entry = merger.nextEntry() {
-		if entry.Timestamp > readTimestamp || (hasKey && bytes.Equal(entry.Key, key)) {
-			continue
+	for {
+		merger := openMerger(&input)
+		key, isInterrupted := merger.visitRows(readTimestamp, visit)
+		if err := merger.close(); err != nil || !isInterrupted {
+			return err
 		}
-		key, hasKey = entry.Key, true
-		if !entry.IsDelete && !visit(entry.Key, entry.Value, entry.Timestamp) {
-			return
+		row, found, err := view.findRow(key, readTimestamp)
+		if err != nil || (found && !visit(row.Key, row.Value, row.Timestamp)) || (reverse && len(key) == 0) {
+			return err
+		}
+		if reverse {
+			input.span.End = key
+		} else {
+			input.span.Start = keyspan.GetSuccessor(key)
 		}
 	}
 }
 
-// scanReverse meets a key's versions oldest first, so it knows the row only at the next key.
-func (merger *merger) scanReverse(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) {
-	var key, value []byte
+// visitRows visits each row once it has met all versions of its key. It is interrupted at a key with
+// more than maxSteppedVersionCount versions, which it does not visit.
+func (merger *merger) visitRows(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) (key []byte, isInterrupted bool) {
+	// timestamp is that of the key's newest version at or below readTimestamp so far, or zero.
 	var timestamp hlc.Timestamp
-	hasRow := false
+	var value []byte
+	hasRow, versionCount := false, 0
 	for entry := merger.nextEntry(); entry != nil; entry = merger.nextEntry() {
-		if entry.Timestamp > readTimestamp {
-			continue
+		if versionCount == 0 || !bytes.Equal(entry.Key, key) {
+			if hasRow && !visit(key, value, timestamp) {
+				return nil, false
+			}
+			key, timestamp, hasRow, versionCount = entry.Key, 0, false, 0
 		}
-		if hasRow && !bytes.Equal(entry.Key, key) && !visit(key, value, timestamp) {
-			return
+		if versionCount++; versionCount > maxSteppedVersionCount {
+			return key, true
 		}
-		key, value, timestamp, hasRow = entry.Key, entry.Value, entry.Timestamp, !entry.IsDelete
+		// Forward, the newest version comes first. In reverse it comes last.
+		if entry.Timestamp <= readTimestamp && (timestamp == 0 || merger.isReverse) {
+			value, timestamp, hasRow = entry.Value, entry.Timestamp, !entry.IsDelete
+		}
 	}
 	if hasRow && merger.err == nil {
 		visit(key, value, timestamp)
 	}
+	return nil, false
 }

@@ -11,7 +11,9 @@ func LoadSlice[T any](slice []T) {
 	}
 }
 
-// LoadValue prefetches *pointer. It has no observable effect, even if pointer is nil.
+// LoadValue prefetches *pointer, unless pointer is nil. It has no observable effect.
 func LoadValue[T any](pointer *T) {
-	loadRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) //nolint:gosec // The address is not dereferenced.
+	if pointer != nil {
+		loadRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) //nolint:gosec // The address is not dereferenced.
+	}
 }

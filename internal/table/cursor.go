@@ -136,7 +136,7 @@ func (cursor *Cursor) isInHiddenInterval(key []byte) bool {
 }
 
 func (cursor *Cursor) isChildHidden(parent *block, index int) bool {
-	if !tombstone.CoversVersion(cursor.hiddenCutoff, getRecordTimestamp(parent.getRecord(index))) {
+	if !tombstone.CoversVersion(cursor.hiddenCutoff, GetRecordTimestamp(parent.getRecord(index))) {
 		return false
 	}
 	if cursor.mode == ModeReverse {

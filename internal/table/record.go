@@ -78,7 +78,7 @@ func (entry *Entry) DecodeRecord(data []byte) int {
 	header := binary.LittleEndian.Uint64(data[8:])
 	keyEnd := recordHeaderBytes + int(uint16(header))
 	valueEnd := keyEnd + int(header>>32)
-	entry.Timestamp = getRecordTimestamp(data)
+	entry.Timestamp = GetRecordTimestamp(data)
 	entry.Key, entry.Value = data[recordHeaderBytes:keyEnd:keyEnd], data[keyEnd:valueEnd:valueEnd]
 	entry.IsDelete, entry.ID = header>>16&flagDelete != 0, tombstone.RequestID{}
 	if size > valueEnd {
@@ -87,7 +87,8 @@ func (entry *Entry) DecodeRecord(data []byte) int {
 	return size
 }
 
-func getRecordTimestamp(data []byte) hlc.Timestamp {
+// GetRecordTimestamp returns the timestamp of the valid record at the start of data.
+func GetRecordTimestamp(data []byte) hlc.Timestamp {
 	return hlc.Timestamp(binary.LittleEndian.Uint64(data))
 }
 

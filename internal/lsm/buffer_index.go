@@ -1,0 +1,220 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/prefetch"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+const (
+	nodeCapacity = 32
+	// bulkNodeCount is how full a rebuild leaves the nodes.
+	bulkNodeCount = nodeCapacity * 3 / 4
+	// Inserting one record costs about as much as rebuilding the index for this many.
+	insertCostRatio = 4
+)
+
+// bufferIndex is a B+tree over the first recordCount records of a write buffer.
+type bufferIndex struct {
+	chunks      chunkList
+	recordCount int
+	// root is nil while the index is empty.
+	root *node
+}
+
+// node is a sorted array of records. In a leaf they are entries. In an inner node, record i is the
+// first entry of child i+1.
+type node struct {
+	// children is nil in a leaf. As the first field, it is all that the garbage collector scans.
+	children *[nodeCapacity + 1]*node
+	count    int32
+	// prefixLength counts leading bytes that every key within the node's bounds shares.
+	prefixLength int32
+	// maxTimestamp is at least that of every entry under the node.
+	maxTimestamp hlc.Timestamp
+	heads        [nodeCapacity]keyHead
+	records      [nodeCapacity]recordReference
+}
+
+// nodeBounds names the separators on both sides of a node. A node at an edge of the tree lacks one.
+type nodeBounds struct{ lower, upper *recordReference }
+
+func (bounds nodeBounds) narrowToChild(parent *node, position int) nodeBounds {
+	if position > 0 {
+		bounds.lower = &parent.records[position-1]
+	}
+	if position < int(parent.count) {
+		bounds.upper = &parent.records[position]
+	}
+	return bounds
+}
+
+// findKey returns the position of the first record in current whose key is at or above key, which
+// is within the node's bounds.
+func (index *bufferIndex) findKey(current *node, key []byte) (int, keyHead) {
+	head, heads := makeKeyHead(key[current.prefixLength:]), current.heads[:current.count]
+	if len(heads) == 0 {
+		return 0, head
+	}
+	low := 0
+	for count := len(heads); count > 1; count -= count / 2 {
+		low += (count / 2) & -heads[low+count/2].countBelow(head)
+	}
+	low += heads[low].countBelow(head)
+	if !head.isTruncated() || low == len(heads) || heads[low] != head {
+		return low, head
+	}
+	for high := len(heads); low < high; {
+		if middle := (low + high) / 2; heads[middle] == head && bytes.Compare(index.chunks.getKey(current.records[middle]), key) < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, head
+}
+
+// findEntry returns the position of the first record in current whose order relative to entry is at least minOrder.
+func (index *bufferIndex) findEntry(current *node, entry *table.Entry, minOrder int) (int, keyHead) {
+	position, head := index.findKey(current, entry.Key)
+	for ; position < int(current.count) && current.heads[position] == head; position++ {
+		var other table.Entry
+		other.DecodeRecord(index.chunks.getRecord(current.records[position]))
+		if other.Compare(entry) >= minOrder {
+			break
+		}
+	}
+	return position, head
+}
+
+func (current *node) insertRecord(position int, head keyHead, reference recordReference) {
+	copy(current.heads[position+1:current.count+1], current.heads[position:])
+	copy(current.records[position+1:current.count+1], current.records[position:])
+	current.heads[position], current.records[position] = head, reference
+	current.count++
+}
+
+func (index *bufferIndex) needsRebuild(recordCount int) bool {
+	return insertCostRatio*(recordCount-index.recordCount) > recordCount
+}
+
+// addRecords extends the index to references, of which it holds a prefix.
+func (index *bufferIndex) addRecords(chunks chunkList, references []recordReference) {
+	index.chunks = chunks
+	if index.needsRebuild(len(references)) {
+		index.root = index.buildTree(chunks.appendSorted(nil, references))
+	} else {
+		for _, reference := range references[index.recordCount:] {
+			index.insertRecord(reference)
+		}
+	}
+	index.recordCount = len(references)
+}
+
+// insertRecord splits each full node on the way down, so that a parent always has room.
+func (index *bufferIndex) insertRecord(reference recordReference) {
+	var entry table.Entry
+	entry.DecodeRecord(index.chunks.getRecord(reference))
+	if index.root.count == nodeCapacity {
+		index.root = &node{children: &[nodeCapacity + 1]*node{index.root}, maxTimestamp: index.root.maxTimestamp}
+	}
+	for current, bounds := index.root, (nodeBounds{}); ; {
+		current.maxTimestamp = max(current.maxTimestamp, entry.Timestamp)
+		prefetch.LoadValue(current.children)
+		position, head := index.findEntry(current, &entry, 0)
+		if current.children == nil {
+			current.insertRecord(position, head, reference)
+			return
+		}
+		child := current.children[position]
+		prefetch.LoadValue(child)
+		if child.count == nodeCapacity {
+			index.splitChild(current, position, bounds)
+		} else {
+			current, bounds = child, bounds.narrowToChild(current, position)
+		}
+	}
+}
+
+func (index *bufferIndex) splitChild(parent *node, position int, parentBounds nodeBounds) {
+	const middle = nodeCapacity / 2
+	left := parent.children[position]
+	right, firstMoved := &node{prefixLength: left.prefixLength, maxTimestamp: left.maxTimestamp}, middle
+	if left.children != nil {
+		firstMoved++
+		right.children = new([nodeCapacity + 1]*node)
+		copy(right.children[:], left.children[firstMoved:])
+	}
+	copy(right.heads[:], left.heads[firstMoved:])
+	right.count, left.count = int32(copy(right.records[:], left.records[firstMoved:])), middle
+
+	separator := left.records[middle]
+	copy(parent.children[position+2:], parent.children[position+1:parent.count+1])
+	parent.children[position+1] = right
+	parent.insertRecord(position, makeKeyHead(index.chunks.getKey(separator)[parent.prefixLength:]), separator)
+	for offset, half := range []*node{left, right} {
+		if slices.ContainsFunc(half.heads[:half.count], keyHead.isTruncated) {
+			if length := index.getPrefixLength(parentBounds.narrowToChild(parent, position+offset)); length > half.prefixLength {
+				index.prefetchKeys(half.records[:half.count])
+				index.computeHeads(half, length)
+			}
+		}
+	}
+}
+
+func (index *bufferIndex) getPrefixLength(bounds nodeBounds) int32 {
+	if bounds.lower == nil || bounds.upper == nil {
+		return 0
+	}
+	return int32(table.GetCommonPrefixLength(index.chunks.getKey(*bounds.lower), index.chunks.getKey(*bounds.upper)))
+}
+
+func (index *bufferIndex) prefetchKeys(references []recordReference) {
+	for _, reference := range references {
+		index.chunks.prefetchKey(reference)
+	}
+}
+
+func (index *bufferIndex) computeHeads(current *node, prefixLength int32) {
+	current.prefixLength = prefixLength
+	for position, reference := range current.records[:current.count] {
+		record := index.chunks.getRecord(reference)
+		current.heads[position] = makeKeyHead(table.GetRecordKey(record)[prefixLength:])
+		current.maxTimestamp = max(current.maxTimestamp, table.GetRecordTimestamp(record))
+	}
+}
+
+func (index *bufferIndex) buildTree(sorted []recordReference) *node {
+	childSize := 1
+	for childSize*bulkNodeCount < len(sorted) {
+		childSize *= bulkNodeCount
+	}
+	return index.buildNode(sorted, 0, childSize)
+}
+
+// buildNode builds the subtree that starts at sorted[start], with childSize entries under each child.
+func (index *bufferIndex) buildNode(sorted []recordReference, start, childSize int) *node {
+	built, end := &node{}, min(start+childSize*bulkNodeCount, len(sorted))
+	if childSize == 1 {
+		index.prefetchKeys(sorted[end:min(end+bulkNodeCount, len(sorted))])
+		built.count = int32(copy(built.records[:], sorted[start:end]))
+	} else {
+		built.children = new([nodeCapacity + 1]*node)
+		for position, first := 0, start; first < end; position, first = position+1, first+childSize {
+			child := index.buildNode(sorted, first, childSize/bulkNodeCount)
+			built.children[position], built.count, built.maxTimestamp = child, int32(position), max(built.maxTimestamp, child.maxTimestamp)
+			if position > 0 {
+				built.records[position-1] = sorted[first]
+			}
+		}
+	}
+	var bounds nodeBounds
+	if start > 0 && end < len(sorted) {
+		bounds = nodeBounds{&sorted[start], &sorted[end]}
+	}
+	index.computeHeads(built, index.getPrefixLength(bounds))
+	return built
+}
