@@ -24,7 +24,7 @@ range over six shapes of overlap.
 **Fenwick tree** (`experiments/fenwick-index`). Sort by commit timestamp, and store for each Fenwick node the upper
 envelope of its tombstones. It is short, needs no segment tree, and does not depend on insertion order. I expected the
 small envelopes to stay in cache. They do not for historical reads, which pick about 8 different ones each time, and each
-comparison follows two pointers to reach a key. A cache miss costs about 100 ns on this machine.
+comparison follows two pointers to reach a key.
 
 **A dynamic B-tree with history in its slots** was dropped on paper. Splitting a leaf copies its history, which I
 estimated at 320 MB for random spans.
