@@ -1,6 +1,7 @@
 package osenv
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,16 @@ import (
 // The runtime has no such setting, but it never unmaps its heap. So this maps the address range by
 // allocating it, without touching it, advises the kernel, and frees it for later allocations.
 func EnableHugePages(heapBytes int64) {
-	_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE) // A kernel without them uses small pages.
+	// The runtime clears, and so touches, all of an allocation that overlaps used memory.
+	const pieceBytes = 32 << 20
+	var pieces [][]byte
+	for range heapBytes / pieceBytes {
+		piece := make([]byte, pieceBytes)
+		if unix.Madvise(piece, unix.MADV_HUGEPAGE) != nil {
+			break // The kernel has no huge pages.
+		}
+		pieces = append(pieces, piece)
+	}
+	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
 }
