@@ -103,6 +103,8 @@ func (test *crashTest) runRandomOperation() {
 		}
 	case choice < 74:
 		group.ReleaseCache(test.random.Uint64N(group.getLastIndex() + 2))
+	case choice < 75:
+		group.Rewrite()
 	case choice < 76:
 		test.log.Rotate()
 	case choice < 77:

@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -149,6 +150,24 @@ func (group *Group) Truncate(index uint64) {
 		group.slots = kept
 	}
 	group.log.retireSegments()
+}
+
+// Rewrite appends the group's entries again, so that they stop pinning their segments. They keep
+// the lowest timestamp of those segments.
+func (group *Group) Rewrite() {
+	if len(group.slots) == 0 {
+		return
+	}
+	entries, err := group.Entries(group.baseIndex+1, group.getLastIndex()+1, math.MaxUint64)
+	if err != nil {
+		return // Entries has reported it.
+	}
+	lowestTimestamp := hlc.MaxTimestamp
+	for _, location := range group.slots {
+		lowestTimestamp = min(lowestTimestamp, group.log.getSegment(location.segment).own.lowestTimestamp)
+	}
+	group.log.stats.RewrittenCount += uint64(len(entries))
+	group.Append(entries, group.state, lowestTimestamp)
 }
 
 // Remove deletes the group, durably with the next write. It must not be appended to afterwards.

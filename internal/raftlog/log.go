@@ -60,9 +60,9 @@ type Stats struct {
 	SegmentCount, SpareCount, GroupCount   int
 	SyncCount, WrittenBytes, AppendedCount uint64
 	// SyncTime is the total duration of the writes and syncs.
-	SyncTime                           time.Duration
-	RecycledCount, RetiredCount        uint64
-	CacheMissCount, CacheEvictionCount uint64
+	SyncTime                                    time.Duration
+	RecycledCount, RetiredCount, RewrittenCount uint64
+	CacheMissCount, CacheEvictionCount          uint64
 	// Corruption is the damage at which recovery stopped, or nil. It matches ErrCorruption.
 	Corruption error
 	// HadTornTail reports that recovery discarded an incomplete last batch.

@@ -200,6 +200,9 @@ func (replica *Replica) GetMachine() *shard.Machine { return replica.machine }
 // GetState returns the applied state.
 func (replica *Replica) GetState() *shard.State { return replica.state }
 
+// GetCommitIndex returns the highest index that the replica knows to be committed.
+func (replica *Replica) GetCommitIndex() uint64 { return replica.hardState.Commit }
+
 // GetHighestLogTimestamp returns a timestamp at or above every one in the checkpoint and the log.
 func (replica *Replica) GetHighestLogTimestamp() hlc.Timestamp { return replica.highestLogTimestamp }
 

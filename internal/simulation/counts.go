@@ -60,6 +60,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"store: corrupt replicas":              store.CorruptReplicas,
 		"log: segments recycled":               store.Log.RecycledCount,
 		"log: entries read from files":         store.Log.CacheMissCount,
+		"log: entries rewritten":               store.Log.RewrittenCount,
 		"log: torn tails":                      countIf(store.Log.HadTornTail),
 		"log: corruption found":                countIf(store.Log.Corruption != nil),
 		"coordinator: commits":                 coordinator.CommitCount,

@@ -11,6 +11,8 @@ import (
 // maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
 const maxDamagedCount = 2
 
+func isLogFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/log") }
+
 // interceptOperation calls onMatch in a random later file operation of target, which then fails
 // with EIO. Half of the time it counts only the operations on tables, which are rarer.
 func interceptOperation(target *machine, includesReads bool, onMatch func()) {
@@ -22,7 +24,7 @@ func interceptOperation(target *machine, includesReads bool, onMatch func()) {
 		if crashEvent == cluster.world.GetEventCount() {
 			return syscall.EIO
 		}
-		if !cluster.isFaultPhase() || !includesReads && !operation.IsMutation() || skipsLog && strings.HasPrefix(path, dataDirectory+"/log") {
+		if !cluster.isFaultPhase() || !includesReads && !operation.IsMutation() || skipsLog && isLogFile(path) {
 			return nil
 		}
 		if remainingCount--; remainingCount != -1 {

@@ -102,6 +102,7 @@ func (cluster *cluster) injectFault(target *machine) {
 	fault, duration := drawElement(cluster.random, cluster.faults...), drawDuration(cluster.random, 5*time.Millisecond, 2*time.Second)
 	cluster.printEvent("FAULT %s on node %d for %v", fault, target.id, duration)
 	cluster.counts["fault: "+string(fault)]++
+	cluster.delayEnd = max(cluster.delayEnd, cluster.getTime()+duration)
 	getInjectors()[fault](target, duration)
 }
 

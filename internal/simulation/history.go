@@ -18,11 +18,16 @@ type history struct {
 	// timestamps are the commit, cutoff and read timestamps that clients have seen.
 	timestamps []uint64
 	// markers maps the unique start of each value to its hash.
-	markers     map[marker]checker.ValueHash
+	markers map[marker]checker.ValueHash
+	// lateValues belong to writes of which a retry may have arrived more than the history after the
+	// commit. That cannot happen with a history above the lifetime of a request.
+	lateValues  map[checker.ValueHash]bool
 	activeCount int
 }
 
-func newHistory() history { return history{markers: map[marker]checker.ValueHash{}} }
+func newHistory() history {
+	return history{markers: map[marker]checker.ValueHash{}, lateValues: map[checker.ValueHash]bool{}}
+}
 
 func (history *history) export() checker.History {
 	exported := checker.History{Reads: history.reads}
@@ -105,6 +110,11 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		// A refusal covers one delivery of an attempt. TCP makes no second one, but this network may.
 	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		record.Outcome = checker.OutcomeNotApplied
+	}
+	if record.StartTime <= cluster.delayEnd || record.EndTime-record.StartTime > cluster.historyDuration-2*maxClockOffset {
+		for _, mutation := range record.Mutations {
+			history.lateValues[mutation.Value] = true
+		}
 	}
 	cluster.countOutcome("write", response.Error)
 	if cluster.log != nil {

@@ -117,9 +117,9 @@ func (cluster *cluster) checkErasure(watermark uint64) {
 			continue
 		}
 		for _, name := range machine.disk.ListFiles() {
-			data := machine.disk.ReadFile(name)
+			data, isLog := machine.disk.ReadFile(name), isLogFile(name)
 			for offset := bytes.IndexByte(data, markerPrefix); offset >= 0 && offset+len(marker{}) <= len(data); offset = bytes.IndexByte(data, markerPrefix) {
-				if value := cluster.history.markers[marker(data[offset:])]; isDead[value] {
+				if value := cluster.history.markers[marker(data[offset:])]; isDead[value] && !(isLog && cluster.history.lateValues[value]) {
 					cluster.reportFailure("erasure: %s on node %d holds value %d, which is reported erased at %d", name, machine.id, value, watermark)
 				}
 				data = data[offset+1:]

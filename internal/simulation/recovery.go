@@ -204,7 +204,10 @@ func (cluster *cluster) compareDigests(timestamp hlc.Timestamp, done func(*pb.Er
 		}
 	}
 	for _, replicas := range cluster.listShards() {
-		id, span := replicas.descriptor.GetShardID(), replicas.descriptor.GetKeySpan()
+		id, span, timestamp := replicas.descriptor.GetShardID(), replicas.descriptor.GetKeySpan(), timestamp
+		if id == identity.DirectoryShardID { // No hold applies to it.
+			timestamp = hlc.FromTime(cluster.world.GetWallTime())
+		}
 		var expected *shard.Digest
 		for _, member := range replicas.descriptor.Replicas {
 			remainingCount++

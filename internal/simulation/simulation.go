@@ -50,8 +50,9 @@ type cluster struct {
 	counts    Counts
 	failure   error
 	faultsEnd time.Duration
-	// duplicationEnd is when the network last could duplicate a message.
-	duplicationEnd time.Duration
+	// duplicationEnd is when the network last could duplicate a message, and delayEnd when a fault
+	// last could delay a request or move a clock.
+	duplicationEnd, delayEnd time.Duration
 	// damaged are the nodes whose disk was lost, corrupted or replaced by an old copy.
 	damaged    map[identity.NodeID]bool
 	splitCount int

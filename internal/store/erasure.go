@@ -80,12 +80,21 @@ func (store *Store) SetClusterVersion(version uint32) { store.maintenance.cluste
 // GetErasedThrough returns the node's watermark: none of its files holds a version that is deleted
 // or overwritten at that timestamp. It is MaxTimestamp if the node holds no data.
 func (store *Store) GetErasedThrough() hlc.Timestamp {
-	// A logged version can only be deleted at a later timestamp than its entry's.
-	watermark := min(store.engine.GetErasedThrough(), store.log.GetLowestTimestamp())
+	watermark := min(store.engine.GetErasedThrough(), store.getLogErasedThrough())
 	for _, snapshot := range store.incoming {
 		watermark = min(watermark, snapshot.erasedThrough)
 	}
 	return watermark
+}
+
+// getLogErasedThrough returns the log's watermark. A version is deleted only after its commit, but
+// a retry logs its value again, up to the lifetime of a request later.
+func (store *Store) getLogErasedThrough() hlc.Timestamp {
+	lowest := store.log.GetLowestTimestamp()
+	if lowest == hlc.MaxTimestamp {
+		return lowest
+	}
+	return lowest.Add(-min(shard.RequestLifetime, store.options.History))
 }
 
 func (store *Store) sampleErasedThrough() {

@@ -34,6 +34,9 @@ type maintenanceState struct {
 	isDiskFull                      bool
 	diskUsage                       env.DiskUsage
 
+	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
+	nextRewriteBytes uint64
+
 	gcHold         hlc.Timestamp
 	clusterVersion uint32
 	// lowestErasedThrough is the lowest watermark since TakeErasedThrough last ran.
@@ -114,7 +117,7 @@ func (store *Store) flushLargestBuffers(excessBytes int64) {
 // deadline. The log is kept that long so that a follower rarely needs a snapshot.
 func (store *Store) truncateLog() {
 	limit, logBytes := store.options.Budgets.LogBytes, store.log.GetBytes()
-	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.log.GetLowestTimestamp()
+	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.getLogErasedThrough()
 	target := store.getErasureTarget(physicalTime)
 	isOld := lowestTimestamp < target.Add(store.getErasureSlack()) || (len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
 	if logBytes <= limit && !isOld {
@@ -125,13 +128,22 @@ func (store *Store) truncateLog() {
 		store.log.Rotate()
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
+	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
+	writtenBytes := store.log.GetStats().WrittenBytes
+	mayRewrite := logBytes > limit && writtenBytes >= store.maintenance.nextRewriteBytes
 	for _, pin := range store.log.GetPinningGroups() {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch {
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
-			if pinning.GetState().AppliedIndex >= pin.LastIndex {
+			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
+			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
 				pinning.RequestCheckpoint()
+			} else if mayRewrite && checkpointIndex == commitIndex {
+				// A shard without a quorum would otherwise pin the segment for as long as others write.
+				group.Truncate(checkpointIndex)
+				group.Rewrite()
+				store.maintenance.nextRewriteBytes = max(store.maintenance.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
 			}
 		case !waitsForFollowers || pinning.GetReplicatedIndex() >= pin.LastIndex:
 			pinning.GetLogGroup().Truncate(pin.LastIndex)
