@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -21,9 +20,6 @@ const (
 	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
 	leaderQuerySweepCount = 40
 	maxCheckpointCount    = 8
-	// maxDiskReserveBytes is the free space below which puts are refused. The reserve is for deletes,
-	// flushes and compactions. On a small disk it is a tenth of the capacity.
-	maxDiskReserveBytes = 6 << 30
 )
 
 type maintenanceState struct {
@@ -49,6 +45,7 @@ func (store *Store) runMaintenance() {
 		store.maintenance.nextSweepTime = now + sweepInterval
 		store.sweepReplicas(now)
 	}
+	store.reclaimFiles()
 	store.enforceBudgets()
 }
 
@@ -69,7 +66,6 @@ func (store *Store) sweepReplicas(now time.Duration) {
 		}
 	}
 	store.startSnapshots()
-	store.reclaimFiles(physicalTime)
 }
 
 // enforceBudgets starts the checkpoints, truncations and compactions that are due.
@@ -191,32 +187,3 @@ func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction)
 	})
 }
 
-// reclaimFiles unlinks obsolete files and measures the free space.
-func (store *Store) reclaimFiles(physicalTime hlc.Timestamp) {
-	if store.maintenance.isReclaiming {
-		return
-	}
-	store.maintenance.isReclaiming = true
-	target := store.getErasureTarget(physicalTime)
-	if len(store.shardsByID) == 0 {
-		target = hlc.MaxTimestamp
-	}
-	var usage env.DiskUsage
-	store.runTask(env.TaskFlush, func() (err error) {
-		if err = store.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
-			usage, err = store.options.FS.GetDiskUsage(store.options.DataDirectory)
-		}
-		return err
-	}, func(err error) {
-		if err != nil {
-			store.fail(fmt.Errorf("reclaim disk space: %w", err))
-			return
-		}
-		isFull := usage.AvailableBytes < min(usage.TotalBytes/10, maxDiskReserveBytes)
-		if isFull && !store.maintenance.isDiskFull {
-			store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
-		}
-		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
-		store.host.SetDiskFull(isFull)
-	})
-}

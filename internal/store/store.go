@@ -120,9 +120,12 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if corruption := store.log.GetStats().Corruption; corruption != nil {
+		options.Logger.Error("the log is corrupt; its later entries are fetched from peers", "error", corruption)
+	}
 	var recovered []lsm.Recovered
 	store.engine, recovered, err = lsm.Open(lsm.Options{
-		FS: options.FS, Directory: filepath.Join(options.DataDirectory, "tables"), BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
+		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"), BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.log.Close())

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"syscall"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// getDiskReserve returns the free space below which puts are refused. The reserve is for deletes,
+// flushes and compactions. Space is reclaimed only after a checkpoint, so the write buffers must fit in it.
+func (budgets Budgets) getDiskReserve(usage env.DiskUsage) uint64 {
+	const largeDiskReserveBytes = 6 << 30
+	return max(min(usage.TotalBytes/10, largeDiskReserveBytes), min(usage.TotalBytes/4, 2*uint64(budgets.WriteBufferBytes)))
+}
+
+// reservingFS keeps tables out of the last quarter of the reserve. A flush, compaction or snapshot
+// is retried after ENOSPC, whereas a failed write to the log or the manifest stops the node.
+type reservingFS struct {
+	env.FS
+	budgets Budgets
+}
+
+func (system reservingFS) Create(path string) (env.File, error) {
+	file, err := system.FS.Create(path)
+	if err != nil || filepath.Ext(path) != ".table" {
+		return file, err
+	}
+	return reservingFile{file, system, filepath.Dir(path)}, nil
+}
+
+type reservingFile struct {
+	env.File
+	system    reservingFS
+	directory string
+}
+
+func (file reservingFile) WriteAt(data []byte, offset int64) (int, error) {
+	usage, err := file.system.GetDiskUsage(file.directory)
+	if err != nil {
+		return 0, err
+	}
+	if keptBytes := file.system.budgets.getDiskReserve(usage) / 4; usage.AvailableBytes < keptBytes+uint64(len(data)) {
+		return 0, fmt.Errorf("%d bytes are free, of which %d are kept for the log: %w", usage.AvailableBytes, keptBytes, syscall.ENOSPC)
+	}
+	return file.File.WriteAt(data, offset)
+}
+
+// reclaimFiles unlinks obsolete files and measures the free space.
+func (store *Store) reclaimFiles() {
+	if store.maintenance.isReclaiming {
+		return
+	}
+	store.maintenance.isReclaiming = true
+	target := store.getErasureTarget(store.options.Clock.GetPhysicalTime())
+	if len(store.shardsByID) == 0 {
+		target = hlc.MaxTimestamp
+	}
+	var usage env.DiskUsage
+	store.runTask(env.TaskFlush, func() (err error) {
+		if err = store.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
+			usage, err = store.options.FS.GetDiskUsage(store.options.DataDirectory)
+		}
+		return err
+	}, func(err error) {
+		if err != nil {
+			store.fail(fmt.Errorf("reclaim disk space: %w", err))
+			return
+		}
+		isFull := usage.AvailableBytes < store.options.Budgets.getDiskReserve(usage)
+		if isFull && !store.maintenance.isDiskFull {
+			store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
+		}
+		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
+		store.host.SetDiskFull(isFull)
+	})
+}
