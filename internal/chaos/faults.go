@@ -52,12 +52,19 @@ type NodeSet [64]atomic.Uint64
 // Add adds node to the set.
 func (set *NodeSet) Add(node identity.NodeID) { set[node/64].Or(1 << (node % 64)) }
 
-// Clear empties the set.
-func (set *NodeSet) Clear() {
+// Replace makes nodes the only members. A node that stays a member is one at every moment.
+func (set *NodeSet) Replace(nodes ...identity.NodeID) {
+	var members NodeSet
+	for _, node := range nodes {
+		members.Add(node)
+	}
 	for index := range set {
-		set[index].Store(0)
+		set[index].Store(members[index].Load())
 	}
 }
+
+// Clear empties the set.
+func (set *NodeSet) Clear() { set.Replace() }
 
 func (set *NodeSet) containsNode(node identity.NodeID) bool {
 	return int(node/64) < len(set) && set[node/64].Load()&(1<<(node%64)) != 0

@@ -21,6 +21,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/workload"
 )
@@ -164,7 +165,9 @@ func (harness *Harness) ExpectNoErrors(measurement workload.Measurement) {
 
 // VerifyRows passes every replica's rows at timestamp, or at the latest state if that is zero, to the checker.
 func (harness *Harness) VerifyRows(timestamp client.Timestamp) (rowCount int) {
-	rowCount, err := harness.Runner.VerifyRows(harness.Context, workload.VerifyOptions{Timestamp: timestamp, ReadsEveryReplica: true})
+	ctx, cancel := context.WithTimeout(harness.Context, verifyTimeout)
+	defer cancel()
+	rowCount, err := harness.Runner.VerifyRows(ctx, workload.VerifyOptions{Timestamp: timestamp, ReadsEveryReplica: true})
 	harness.RequireNoError(err, "read the rows back")
 	return rowCount
 }
@@ -186,11 +189,15 @@ func (harness *Harness) FinishLoad() workload.Check {
 func (harness *Harness) closeRunner() workload.Check {
 	check := harness.Runner.Close()
 	harness.Runner = nil
-	harness.result.ViolationCount += check.ViolationCount
-	for _, violation := range check.Violations {
+	harness.reportViolations(check.Report)
+	return check
+}
+
+func (harness *Harness) reportViolations(report checker.Report) {
+	harness.result.ViolationCount += report.ViolationCount
+	for _, violation := range report.Violations {
 		harness.ReportFailure("%v", violation)
 	}
-	return check
 }
 
 // RestoreCluster ends every fault, starts the nodes that are down and waits until all shards are healthy.
@@ -226,26 +233,39 @@ func (harness *Harness) FinishCluster() {
 // ComputeDigest fails the run unless the replicas of each shard agree at timestamp, or at the
 // latest state if that is zero. It returns the shards' hashes, which a split changes, and their row count.
 func (harness *Harness) ComputeDigest(timestamp client.Timestamp) (digest string, rowCount uint64) {
+	// A replica that moves or splits meanwhile cannot be read. A difference is never retried.
+	harness.WaitUntil("every replica has a digest", recoveryTimeout, func() (err error) {
+		digest, rowCount, err = harness.compareReplicas(timestamp)
+		return err
+	})
+	return digest, rowCount
+}
+
+func (harness *Harness) compareReplicas(timestamp client.Timestamp) (digest string, rowCount uint64, readError error) {
 	ctx, cancel := context.WithTimeout(harness.Context, verifyTimeout)
 	defer cancel()
 	stream, err := pb.NewAdminClient(harness.Connection).Verify(ctx, &pb.VerifyRequest{ReadTimestamp: uint64(timestamp)})
-	harness.RequireNoError(err, "compare the replicas")
+	if err != nil {
+		return "", 0, err
+	}
 	var hashes []string
 	for {
 		shard, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			slices.Sort(hashes)
-			return strings.Join(hashes, " "), rowCount
+			return strings.Join(hashes, " "), rowCount, readError
+		} else if err != nil {
+			return "", 0, err
 		}
-		harness.RequireNoError(err, "compare the replicas")
-		first := shard.Replicas[0]
-		hashes, rowCount = append(hashes, fmt.Sprintf("%d:%x", shard.ShardId, first.Hash)), rowCount+first.RowCount
+		var first *pb.ReplicaDigest
 		for _, replica := range shard.Replicas {
-			if replica.Error != nil || !bytes.Equal(replica.Hash, first.Hash) {
-				harness.ReportFailure("the replicas of shard %d differ or could not be read: %v", shard.ShardId, shard)
-				break
+			if replica.Error != nil {
+				readError = fmt.Errorf("shard %d on node %d: %w", shard.ShardId, replica.NodeId, replica.Error)
+			} else if first = cmp.Or(first, replica); !bytes.Equal(replica.Hash, first.Hash) {
+				harness.Abort("the replicas of shard %d differ: %v", shard.ShardId, shard)
 			}
 		}
+		hashes, rowCount = append(hashes, fmt.Sprintf("%d:%x", shard.ShardId, first.GetHash())), rowCount+first.GetRowCount()
 	}
 }
 

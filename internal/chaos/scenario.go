@@ -4,6 +4,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -196,6 +197,11 @@ func (harness *Harness) WaitUntil(condition string, timeout time.Duration, getEr
 			harness.Abort("waited %v until %s: %v", timeout, condition, err)
 		}
 	}
+}
+
+// getDuration returns Options.Duration, or else defaultDuration.
+func (harness *Harness) getDuration(defaultDuration time.Duration) time.Duration {
+	return cmp.Or(harness.Duration, defaultDuration)
 }
 
 // selectSize returns short in a short run, and otherwise full.

@@ -93,17 +93,19 @@ func (harness *Harness) WaitForStatus(condition string, getError func(*pb.Cluste
 
 // WaitUntilHealthy waits until every shard has a leader, and all of its voters are up and verified.
 func (harness *Harness) WaitUntilHealthy() *pb.ClusterStatus {
-	return harness.WaitForStatus("every shard is healthy", func(status *pb.ClusterStatus) error {
-		for _, shard := range append(slices.Clip(status.Shards), status.Directory) {
-			if !shard.GetIsAvailable() || len(shard.MissingNodeIds)+len(shard.UnverifiedNodeIds) > 0 {
-				return fmt.Errorf("shard %d: %s", shard.GetRoute().GetShard().GetId(), shard.GetExplanation())
-			}
+	return harness.WaitForStatus("every shard is healthy", getHealthError)
+}
+
+func getHealthError(status *pb.ClusterStatus) error {
+	for _, shard := range append(slices.Clip(status.Shards), status.Directory) {
+		if !shard.GetIsAvailable() || len(shard.MissingNodeIds)+len(shard.UnverifiedNodeIds) > 0 {
+			return fmt.Errorf("shard %d: %s", shard.GetRoute().GetShard().GetId(), shard.GetExplanation())
 		}
-		if !status.IsAvailable {
-			return errors.New("some keys are in no shard")
-		}
-		return nil
-	})
+	}
+	if !status.IsAvailable {
+		return errors.New("some keys are in no shard")
+	}
+	return nil
 }
 
 // FindLeader waits until the shard that holds key has a leader that is up, and returns both.

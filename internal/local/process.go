@@ -324,6 +324,11 @@ func (cluster *Cluster) RemoveWitnesses() error {
 	return nil
 }
 
+// RemoveWitness is RemoveWitnesses for one node.
+func (cluster *Cluster) RemoveWitness(node *Node) error {
+	return os.RemoveAll(raftlog.GetWitnessPath(cluster.state.ClusterID, node.ID))
+}
+
 // Destroy kills the nodes, and deletes their witnesses and the cluster's directory.
 func (cluster *Cluster) Destroy() error {
 	if err := cluster.Kill(); err != nil {

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,8 @@ const (
 	maxAuditTargetDraws = 1000
 )
 
-func waitForResult[Result any](start func(done func(Result, error))) (result Result, err error) {
+// WaitForResult turns a method of Database into a blocking call.
+func WaitForResult[Result any](start func(done func(Result, error))) (result Result, err error) {
 	finished := make(chan struct{})
 	start(func(value Result, failure error) {
 		result, err = value, failure
@@ -34,7 +36,7 @@ func waitForResult[Result any](start func(done func(Result, error))) (result Res
 func (runner *Runner) scanPage(ctx context.Context, owner *tenant, span client.Span, options client.ScanOptions) (client.Page, error) {
 	runner.recorder.waitForBacklog()
 	recorded := runner.recorder.beginRead(owner, span, options)
-	page, err := waitForResult(func(done func(client.Page, error)) { runner.database.StartScan(ctx, span, options, done) })
+	page, err := WaitForResult(func(done func(client.Page, error)) { runner.database.StartScan(ctx, span, options, done) })
 	if recorded.element != nil {
 		runner.recorder.endRead(recorded, page, err)
 	}
@@ -43,7 +45,7 @@ func (runner *Runner) scanPage(ctx context.Context, owner *tenant, span client.S
 
 func (runner *Runner) auditKey(ctx context.Context, owner *tenant, key []byte, options client.ScanOptions) {
 	recorded := runner.recorder.beginRead(owner, client.NewSpan(key, keyspan.GetSuccessor(key)), options)
-	result, err := waitForResult(func(done func(client.GetResult, error)) {
+	result, err := WaitForResult(func(done func(client.GetResult, error)) {
 		runner.database.StartGet(ctx, key, client.ReadOptions{Timestamp: options.Timestamp, ReplicaNodeID: options.ReplicaNodeID}, done)
 	})
 	page := client.Page{ReadTimestamp: result.ReadTimestamp}
@@ -128,7 +130,10 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 			for _, scanOptions.ReplicaNodeID = range replicas {
 				for page := (client.Page{Remaining: newTupleSpan(owner.key), HasMore: true}); page.HasMore; {
 					var err error
-					if page, err = runner.scanPage(ctx, owner, page.Remaining, scanOptions); err != nil {
+					page, err = runner.scanPage(ctx, owner, page.Remaining, scanOptions)
+					if scanOptions.ReplicaNodeID != 0 && errors.Is(err, client.ErrInvalidArgument) {
+						break // The replica has moved to another node.
+					} else if err != nil {
 						return fmt.Errorf("scan tenant %q at timestamp %d on replica %d: %w", owner.key, scanOptions.Timestamp, scanOptions.ReplicaNodeID, err)
 					}
 					scanOptions.Timestamp = page.ReadTimestamp
@@ -160,7 +165,7 @@ func (runner *Runner) DeleteRange(ctx context.Context, span client.Span, cutoff 
 		purge.tenant = &runner.population.tenants[number]
 	}
 	recorded := runner.recorder.beginWrite(purge)
-	result, err := waitForResult(func(done func(client.WriteResult, error)) { runner.database.StartWrite(ctx, &purge.write, done) })
+	result, err := WaitForResult(func(done func(client.WriteResult, error)) { runner.database.StartWrite(ctx, &purge.write, done) })
 	if recorded.element != nil {
 		runner.recorder.endWrite(recorded, result, err)
 	}

@@ -116,7 +116,17 @@ func (recorder *recorder) beginWrite(request *request) recordedCall {
 	if !recorder.isChecked(request.tenant) && !recorder.isChecked(request.distantTenant) {
 		return recordedCall{}
 	}
-	write := &request.write
+	record := BeginWriteRecord(&request.write)
+	return recordedCall{element: recorder.beginCall(&record.StartTime), write: record}
+}
+
+func (recorder *recorder) endWrite(call recordedCall, result client.WriteResult, err error) {
+	EndWriteRecord(call.write, time.Since(recorder.startTime), result, err)
+	recorder.endCall(call)
+}
+
+// BeginWriteRecord describes write to the checker, except for its start time and its result.
+func BeginWriteRecord(write *Write) *checker.Write {
 	record := &checker.Write{
 		Mutations:        make([]checker.Mutation, len(write.Mutations)),
 		Cutoff:           uint64(write.Cutoff),
@@ -131,22 +141,21 @@ func (recorder *recorder) beginWrite(request *request) recordedCall {
 	if write.IfTimestamp != 0 {
 		record.Precondition = &checker.Precondition{Key: record.Mutations[0].Key, Timestamp: uint64(write.IfTimestamp)}
 	}
-	return recordedCall{element: recorder.beginCall(&record.StartTime), write: record}
+	return record
 }
 
-func (recorder *recorder) endWrite(call recordedCall, result client.WriteResult, err error) {
-	write := call.write
-	write.EndTime, write.Commit = time.Since(recorder.startTime), uint64(result.CommitTimestamp)
-	if write.Cutoff == 0 {
-		write.Cutoff = uint64(result.Cutoff)
+// EndWriteRecord adds the call's result to record.
+func EndWriteRecord(record *checker.Write, endTime time.Duration, result client.WriteResult, err error) {
+	record.EndTime, record.Commit = endTime, uint64(result.CommitTimestamp)
+	if record.Cutoff == 0 {
+		record.Cutoff = uint64(result.Cutoff)
 	}
 	switch {
 	case err == nil:
-		write.Outcome = checker.OutcomeAcknowledged
+		record.Outcome = checker.OutcomeAcknowledged
 	case !errors.Is(err, client.ErrOutcomeUnknown):
-		write.Outcome = checker.OutcomeNotApplied
+		record.Outcome = checker.OutcomeNotApplied
 	}
-	recorder.endCall(call)
 }
 
 // beginRead returns a zero call if owner, which holds span, is not checked.

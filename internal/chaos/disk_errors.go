@@ -1,0 +1,220 @@
+package chaos
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/local"
+)
+
+func init() {
+	for _, scenario := range []Scenario{
+		{Name: "failed-fsync", Summary: "A failed fsync stops the node, and loses nothing acknowledged", Run: runFailedSync},
+		{Name: "corrupt-table", Summary: "A corrupt table is detected, never served, and rebuilt from peers", Run: runCorruptTable},
+		{Name: "corrupt-log", Summary: "A corrupt log is detected, never served, and refilled from peers", Run: runCorruptLog},
+		{Name: "full-disk", Summary: "A full disk refuses puts, while reads, purges and reclamation go on", Run: runFullDisk},
+	} {
+		scenario.HasShortForm = true
+		registerScenario(scenario)
+	}
+}
+
+// minNodeMemoryBytes gives a node the smallest write buffers and log.
+const minNodeMemoryBytes = 64 << 20
+
+// waitForExit waits until the node's process has ended by itself.
+func (harness *Harness) waitForExit(node *local.Node) {
+	harness.WaitUntil("the node exits", recoveryTimeout, func() error {
+		if node.GetExitError() == nil {
+			return errors.New("it still runs")
+		}
+		return nil
+	})
+}
+
+func (harness *Harness) expectLogText(node *local.Node, expected string) {
+	content, err := os.ReadFile(node.LogPath)
+	harness.RequireNoError(err, "read a node's log")
+	if !bytes.Contains(content, []byte(expected)) {
+		harness.ReportFailure("%s does not mention %q", node.LogPath, expected)
+	}
+}
+
+func runFailedSync(harness *Harness) {
+	config := harness.NewClusterConfig()
+	config.LosesUnsyncedWrites = true
+	harness.StartClusterWithLoad(config)
+	window := harness.Runner.StartWindow()
+	for _, nodes := range [][]*local.Node{{harness.FindHottestLeader()}, harness.Cluster.Nodes} {
+		harness.PrintProgress("failing the syncs of %d nodes", len(nodes))
+		harness.ExpectExit(nodes...)
+		for _, node := range nodes {
+			harness.GetFaults(node).FailsSync.Store(true)
+		}
+		// Once three have stopped, the others may have nothing more to sync.
+		harness.WaitUntil("the nodes exit", recoveryTimeout, func() error {
+			exitCount := 0
+			for _, node := range nodes {
+				if node.GetExitError() != nil {
+					harness.expectLogText(node, "injected failure")
+					exitCount++
+				}
+			}
+			if exitCount == 0 {
+				return errors.New("none has")
+			}
+			return nil
+		})
+		harness.Sleep(selectSize(harness, 2*time.Second, 200*time.Millisecond))
+		harness.KillNodes(nodes...)
+		harness.RestoreCluster()
+		harness.Sleep(selectSize(harness, 2*time.Second, 200*time.Millisecond))
+	}
+	harness.ExpectNoErrors(window.Stop())
+}
+
+// corruptFiles flips a bit every strideBytes in the node's files that match pattern.
+func (harness *Harness) corruptFiles(node *local.Node, pattern string, strideBytes int) {
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
+	harness.RequireNoError(err, "list files")
+	bitCount := 0
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		harness.RequireNoError(err, "read a file")
+		for offset := harness.Random.IntN(strideBytes); offset < len(content); offset += strideBytes {
+			content[offset] ^= 1 << harness.Random.IntN(8)
+			bitCount++
+		}
+		harness.RequireNoError(os.WriteFile(path, content, 0o600), "write a file")
+	}
+	harness.PrintProgress("flipped %d bits in %d files of node %d", bitCount, len(paths), node.ID)
+	if bitCount == 0 {
+		harness.Abort("no file of node %d that matches %s is large enough to corrupt", node.ID, pattern)
+	}
+}
+
+// waitForCounter waits until the node's counter has reached minimum.
+func (harness *Harness) waitForCounter(node *local.Node, name string, minimum float64) {
+	harness.WaitUntil(fmt.Sprintf("%s of node %d is %v", name, node.ID, minimum), recoveryTimeout, func() error {
+		if value := harness.SumCounter(name, node); value < minimum {
+			return fmt.Errorf("it is %v", value)
+		}
+		return nil
+	})
+}
+
+// newFlushingConfig returns a cluster whose write buffers fill about every two seconds.
+func (harness *Harness) newFlushingConfig() ClusterConfig {
+	config := harness.NewClusterConfig()
+	config.NodeMemoryBytes, config.Settings = minNodeMemoryBytes, []string{disableBalancing}
+	config.Load.Rate, config.Load.ValueBytes, config.Load.ReadsPerWrite = selectSize(harness, 4000.0, 500), selectSize(harness, 4<<10, 24<<10), 0.02
+	config.Load.AuditInterval = 200 * time.Millisecond
+	return config
+}
+
+func runCorruptTable(harness *Harness) {
+	harness.StartClusterWithLoad(harness.newFlushingConfig())
+	window := harness.Runner.StartWindow()
+	for _, victim := range harness.DrawNodes(selectSize(harness, 2, 1)) {
+		harness.waitForCounter(victim, "store_engine_table_bytes", 2<<20)
+		harness.KillNodes(victim)
+		harness.corruptFiles(victim, filepath.Join(tableDirectoryName, "*.table"), 64<<10)
+		harness.LaunchNodes(victim)
+		// The victim must answer correctly or not at all, until it has been rebuilt.
+		harness.VerifyRows(0)
+		harness.waitForCounter(victim, "store_installed_snapshots", 1)
+		harness.ExpectAtLeast("corrupt_replica_count", harness.SumCounter("corrupt_replicas_total", victim), 1)
+		harness.expectLogText(victim, "corrupt")
+		harness.WaitUntilHealthy()
+	}
+	harness.ExpectNoErrors(window.Stop())
+}
+
+func runCorruptLog(harness *Harness) {
+	harness.StartClusterWithLoad(harness.NewClusterConfig())
+	window := harness.Runner.StartWindow()
+	victims := harness.DrawNodes(2)
+	harness.waitForCounter(victims[0], "store_log_written_bytes", 256<<10)
+	harness.KillNodes(victims...)
+	for _, victim := range victims {
+		harness.corruptFiles(victim, filepath.Join(logDirectoryName, "*.log"), 64<<10)
+	}
+	harness.RestartNodes(victims...)
+	for _, victim := range victims {
+		harness.expectLogText(victim, "corrupt")
+	}
+	harness.WaitUntilHealthy()
+
+	harness.PrintProgress("killing two other nodes, so that every quorum includes the repaired ones")
+	harness.KillNodes(harness.DrawNodes(2, victims...)...)
+	harness.putProbe("repaired")
+	harness.Sleep(selectSize(harness, 3*time.Second, 500*time.Millisecond))
+	harness.ExpectNoErrors(window.Stop())
+}
+
+// drawBytes returns incompressible content.
+func (harness *Harness) drawBytes(byteCount int) []byte {
+	content := make([]byte, byteCount)
+	for index := range content {
+		content[index] = byte(harness.Random.Uint32())
+	}
+	return content
+}
+
+func runFullDisk(harness *Harness) {
+	config := harness.NewClusterConfig()
+	config.NodeMemoryBytes, config.Settings = minNodeMemoryBytes, []string{"--history=5s", "--erasure-deadline=20s"}
+	config.Load.Rate, config.Load.AuditHistory = selectSize(harness, 2000.0, 200), 2*time.Second
+	harness.StartClusterWithLoad(config)
+	capacityBytes := selectSize[int64](harness, 512<<20, 128<<20)
+	for _, node := range harness.Cluster.Nodes {
+		harness.GetFaults(node).CapacityBytes.Store(capacityBytes)
+	}
+
+	harness.PrintProgress("filling the disks")
+	value, prefix, putCount := harness.drawBytes(256<<10), []byte("filler/"), 0
+	putFiller := func() error {
+		putCount++
+		_, err := harness.Client.Put(harness.Context, fmt.Appendf(nil, "%s%06d", prefix, putCount), value)
+		return err
+	}
+	for err := putFiller(); !errors.Is(err, client.ErrDiskFull); err = putFiller() {
+		harness.RequireNoError(err, "fill the disks")
+		if int64(putCount*len(value)) > capacityBytes {
+			harness.Abort("%d puts of %d bytes were accepted, above the capacity of %d bytes", putCount, len(value), capacityBytes)
+		}
+	}
+	harness.RecordMetric("accepted_share_of_capacity", float64(putCount*len(value))/float64(capacityBytes))
+	full := harness.MeasureLoad(selectSize(harness, 3*time.Second, 500*time.Millisecond))
+	harness.ExpectAtMost("failed_read_count", float64(full.GetLatency("read").ErrorCount), 0)
+	harness.ExpectAtMost("failed_range_delete_count", float64(full.GetLatency("range_delete").ErrorCount), 0)
+	if result, err := harness.Client.Get(harness.Context, fmt.Appendf(nil, "%s%06d", prefix, 1), client.ReadOptions{}); err != nil || !bytes.Equal(result.Row.Value, value) {
+		harness.ReportFailure("a read from a full disk returned %d bytes and the error %v", len(result.Row.Value), err)
+	}
+
+	harness.PrintProgress("purging the filler")
+	_, err := harness.Client.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
+	harness.RequireNoError(err, "purge on a full disk")
+	elapsed := harness.WaitUntil("half of each disk is free", recoveryTimeout, func() error {
+		for _, node := range harness.Cluster.Nodes {
+			if usedBytes := measureDirectory(node.DataDirectory); usedBytes > capacityBytes/2 {
+				return fmt.Errorf("node %d uses %d bytes", node.ID, usedBytes)
+			}
+		}
+		return nil
+	})
+	harness.ExpectTimedAtMost("reclamation_seconds", elapsed.Seconds(), 20)
+	harness.WaitUntil("puts are accepted again", 5*time.Second, putFiller)
+
+	leader := harness.FindHottestLeader()
+	harness.PrintProgress("taking all free space from node %d, as another program might", leader.ID)
+	harness.ExpectExit(leader) // It stops if its log must grow.
+	harness.GetFaults(leader).CapacityBytes.Store(1)
+	exhausted := harness.MeasureLoad(selectSize(harness, 5*time.Second, time.Second))
+	harness.ExpectAtMost("exhausted_failed_read_count", float64(exhausted.GetLatency("read").ErrorCount), 0)
+}

@@ -1,0 +1,52 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/workload"
+)
+
+// newBenchmarkConfig returns the unmodified messaging profile, with the settings that let a steady state fit the disk.
+func (harness *Harness) newBenchmarkConfig() ClusterConfig {
+	config := harness.NewClusterConfig()
+	if harness.IsShort {
+		return config
+	}
+	config.Load = workload.NewConfig()
+	config.Load.Seed, config.Load.TenantCount, config.Load.Retention = harness.Seed, 6000, time.Minute
+	config.NodeMemoryBytes, config.Settings = 2<<30, []string{"--history=30s", "--erasure-deadline=2m"}
+	return config
+}
+
+// startClusterAtPeak starts a cluster and returns its peak: the rows per second that it
+// acknowledges under saturating load, after a warm-up. Options.Rate replaces the measurement.
+func (harness *Harness) startClusterAtPeak(config ClusterConfig) (peakRate float64) {
+	harness.StartCluster(config)
+	if peakRate = harness.Rate; harness.IsShort && peakRate == 0 {
+		peakRate = config.Load.Rate
+	}
+	if peakRate == 0 {
+		harness.PrintProgress("measuring the peak load")
+		config.Load.Rate = 0
+		harness.StartLoad(config.Load)
+		harness.Sleep(10 * time.Second)
+		peakRate = harness.MeasureLoad(5 * time.Second).RowsPerSecond
+		harness.closeRunner()
+	}
+	harness.RecordMetric("peak_rows_per_second", peakRate)
+	return peakRate
+}
+
+// startLoadAt starts load at rate, and lets it settle.
+func (harness *Harness) startLoadAt(load workload.Config, rate float64) {
+	load.Rate = rate
+	harness.StartLoad(load)
+	harness.Sleep(selectSize(harness, 3*time.Second, 300*time.Millisecond))
+}
+
+// getPercentile sorts values and returns the one at fraction of their count.
+func getPercentile[Value float64 | time.Duration](values []Value, fraction float64) Value {
+	slices.Sort(values)
+	return values[min(int(fraction*float64(len(values))), len(values)-1)]
+}
