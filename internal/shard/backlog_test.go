@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -235,4 +236,37 @@ func TestFollowerAllocatesNothingPerPlainWrite(t *testing.T) {
 		entries = entries[1:]
 	})
 	require.Less(t, allocationCount, 20.0, "an entry of 100 writes allocates only the new State and nodes of the write buffer")
+}
+
+// RocksDB 11786: a read that fails while a scan skips a deleted range is reported.
+func TestFailedReadInADeletedRangeIsAnError(t *testing.T) {
+	log, node := new(testLog), newTestNode(t, 0)
+	for row := range 3000 {
+		if log.addPut(makeRowKey(row*7%3000), make([]byte, 100)); row%1000 == 999 {
+			node.applyLog(firstShardID, log.finishEntry(), false)
+			node.writeCheckpoint(firstShardID)
+		}
+	}
+	log.addRangeDelete(makeRowKey(100), makeRowKey(2900), log.highest)
+	for allowedCount, isInjected := 0, true; isInjected; allowedCount++ {
+		node.files.SetInjector(nil)
+		node.crashAndReopen()
+		node.applyLog(firstShardID, log.entries, false)
+		readCount := 0
+		node.files.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				if readCount++; readCount == allowedCount+1 {
+					return memfs.ErrInjected
+				}
+			}
+			return nil
+		})
+		response, err := node.machines[firstShardID].Scan(&pb.ScanRequest{Span: &pb.Span{}, Reverse: allowedCount%2 == 1}, log.highest)
+		if isInjected = readCount > allowedCount; isInjected {
+			require.ErrorIs(t, err, memfs.ErrInjected, "failure of read %d", allowedCount+1)
+		} else {
+			require.Greater(t, allowedCount, 3)
+			require.EqualValues(t, 200, response.GetScan().GetRowCount())
+		}
+	}
 }
