@@ -1,10 +1,12 @@
 version: "2"
 linters:
   default: standard
-  enable: [copyloopvar, errorlint, intrange, misspell, nolintlint, revive, unconvert, usestdlibvars]
+  enable: [copyloopvar, errorlint, misspell, nolintlint, revive, unconvert, usestdlibvars]
   settings:
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+    staticcheck:
+      checks: [all, -QF*, -ST1000, -ST1003, -ST1016, -ST1020, -ST1021, -ST1022] # revive covers these ST checks.
     revive:
       rules:
         - name: context-as-argument
