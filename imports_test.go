@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/manifest", "internal/transport"},
 	{"internal/table"},
 	{"api", "internal/tombstone"},
-	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/version"},
+	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/version"},
 }
 
 func isWithin(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }
@@ -67,7 +67,7 @@ func listImports(t *testing.T) map[string][]string {
 		}
 		return nil
 	}))
-	require.Contains(t, imports["internal/table"], "github.com/cockroachdb/pebble/v2/sstable")
+	require.Contains(t, imports["internal/table"], "github.com/minio/minlz")
 	return imports
 }
 
@@ -80,9 +80,6 @@ func TestImportsPointDown(t *testing.T) {
 			if importedTree, importedIndex := findLayer(imported); imports[imported] != nil && importedTree != tree {
 				assert.Greater(t, importedIndex, layerIndex, "%s imports %s, which is not in a lower layer", path, imported)
 			}
-			if isWithin(imported, "github.com/cockroachdb/pebble") {
-				assert.Equal(t, "internal/table", tree, "%s imports %s", path, imported)
-			}
 		}
 	}
 }
@@ -92,7 +89,7 @@ func TestClientAndCheckerDoNotReachTheEngine(t *testing.T) {
 	var requireIndependent func(chain []string)
 	requireIndependent = func(chain []string) {
 		path := chain[len(chain)-1]
-		for _, forbidden := range []string{"github.com/cockroachdb/pebble", "go.etcd.io/raft", "internal/tombstone"} {
+		for _, forbidden := range []string{"internal/table", "go.etcd.io/raft", "internal/tombstone"} {
 			require.False(t, isWithin(path, forbidden), strings.Join(chain, " imports "))
 		}
 		for _, imported := range imports[path] {

@@ -13,8 +13,8 @@ import (
 // Tree stores one replica. Put, Delete, AddTombstones, BeginCheckpoint and Split belong to its
 // writer, and must not overlap. The other methods are safe for concurrent use.
 //
-// Every version and tombstone that the writer adds must be within the span, and above the GC threshold of the last
-// checkpoint that it began.
+// Every version and tombstone that the writer adds must be within the span, and above the GC
+// threshold of the last checkpoint that it began.
 type Tree struct {
 	engine    *Engine
 	shardID   identity.ShardID

@@ -79,9 +79,15 @@ var services []func(*Server)
 // gRPC server start. Call it from the init function of the service's file.
 func registerService(register func(*Server)) { services = append(services, register) }
 
+// minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
+const minHugePageMemoryBytes = 1 << 30
+
 // Run serves until ctx ends, and then drains the node. It returns early if the node fails.
 // config is valid.
 func Run(ctx context.Context, config Config) error {
+	if config.MemoryBytes >= minHugePageMemoryBytes {
+		osenv.EnableHugePages(config.MemoryBytes / 4 * 3)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(config.MemoryBytes)
 	}
