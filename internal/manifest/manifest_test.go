@@ -1,0 +1,133 @@
+package manifest
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+const testPath = "/" + FileName
+
+func openTestManifest(t testing.TB) (*Manifest, *memfs.FS) {
+	fileSystem := memfs.New(rand.New(rand.NewPCG(1, 1)))
+	manifest, checkpoints, err := Open(fileSystem, "/")
+	require.NoError(t, err)
+	require.Empty(t, checkpoints)
+	return manifest, fileSystem
+}
+
+func makeReplacement(shardID, gcThreshold uint64, metadata string, tableNumbers ...uint64) *manifestpb.Change {
+	checkpoint := &manifestpb.Checkpoint{ShardId: shardID, GcThreshold: gcThreshold, ErasedThrough: gcThreshold, Metadata: []byte(metadata)}
+	for _, number := range tableNumbers {
+		checkpoint.Tables = append(checkpoint.Tables, &manifestpb.Table{Number: number})
+	}
+	return &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint}
+}
+
+func TestConcurrentCommitsAreDurableAndTheFileIsBounded(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	var group errgroup.Group
+	for shardID := range uint64(8) {
+		group.Go(func() (err error) {
+			for round := uint64(1); round <= 100 && err == nil; round++ {
+				err = manifest.Commit(makeReplacement(shardID+1, round, string(make([]byte, 20<<10))))
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Less(t, len(fileSystem.ReadFile(testPath)), 2*minRewriteBytes)
+	fileSystem.Crash()
+	_, checkpoints, err := Open(fileSystem, "/")
+	require.NoError(t, err)
+	require.Len(t, checkpoints, 8)
+	for _, checkpoint := range checkpoints {
+		require.EqualValues(t, 100, checkpoint.GcThreshold)
+	}
+}
+
+func TestSharedTableIsReferencedUntilItsLastCheckpointDropsIt(t *testing.T) {
+	manifest, _ := openTestManifest(t)
+	require.NoError(t, manifest.Commit(makeReplacement(1, 0, "", 5), makeReplacement(2, 0, "", 5)))
+	require.NoError(t, manifest.Commit(makeReplacement(1, 0, "", 6)))
+	require.True(t, manifest.IsReferenced(5))
+	require.NoError(t, manifest.Commit(&manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: 2}}))
+	require.False(t, manifest.IsReferenced(5))
+	require.True(t, manifest.IsReferenced(6))
+}
+
+func TestRewriteErasesSupersededMetadata(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	require.NoError(t, manifest.Commit(makeReplacement(1, 10, "prepared value")))
+	require.NoError(t, manifest.Commit(makeReplacement(1, 20, "")))
+	current, superseded := manifest.GetErasedThrough()
+	require.Equal(t, []hlc.Timestamp{20, 10}, []hlc.Timestamp{current, superseded})
+	require.Contains(t, string(fileSystem.ReadFile(testPath)), "prepared value")
+	require.NoError(t, manifest.Rewrite())
+	_, superseded = manifest.GetErasedThrough()
+	require.Equal(t, hlc.MaxTimestamp, superseded)
+	require.NotContains(t, string(fileSystem.ReadFile(testPath)), "prepared value")
+}
+
+func TestOnlyDamageToTheLastFrameIsATornWrite(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	require.NoError(t, manifest.Commit(makeReplacement(1, 10, "first")))
+	lastFrameOffset := len(fileSystem.ReadFile(testPath))
+	require.NoError(t, manifest.Commit(makeReplacement(1, 20, "second"), makeReplacement(2, 20, "second")))
+	for offset := range fileSystem.ReadFile(testPath) {
+		data := fileSystem.ReadFile(testPath)
+		data[offset] ^= 0x10
+		checkpoints, err := Decode(data)
+		if offset < lastFrameOffset {
+			require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
+			continue
+		}
+		require.NoError(t, err)
+		require.Len(t, checkpoints, 1)
+		require.Equal(t, "first", string(checkpoints[0].Metadata))
+	}
+}
+
+func TestFailedSyncStopsCommits(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	fileSystem.FailAfter(1)
+	require.ErrorIs(t, manifest.Commit(makeReplacement(1, 10, "")), ErrFailed)
+	fileSystem.FailAfter(-1)
+	require.ErrorIs(t, manifest.Commit(makeReplacement(1, 10, "")), ErrFailed)
+	require.ErrorIs(t, manifest.Rewrite(), ErrFailed)
+}
+
+func TestUnknownVersionIsRefused(t *testing.T) {
+	frame, err := encodeFrame(nil, 0)
+	require.NoError(t, err)
+	frame[4]++
+	binary.LittleEndian.PutUint32(frame[28:], crc32.Checksum(frame[:28], checksumTable))
+	_, err = Decode(frame)
+	require.ErrorContains(t, err, "format version 2 is not supported")
+}
+
+func FuzzDecode(f *testing.F) {
+	frame, err := encodeFrame([]*manifestpb.Change{makeReplacement(1, 10, "metadata", 5)}, 0)
+	require.NoError(f, err)
+	f.Add(frame)
+	f.Add(frame[frameHeaderBytes:])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		checkpoints, _ := Decode(data)
+		// The payload decoder gets the input too, as if its checksum had matched.
+		if set := (checkpointSet{}); set.applyPayload(data) == nil {
+			checkpoints = append(checkpoints, set.listCheckpoints()...)
+		}
+		for _, checkpoint := range checkpoints {
+			require.NotZero(t, checkpoint.ShardId)
+		}
+	})
+}
