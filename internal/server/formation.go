@@ -213,7 +213,7 @@ func (server *Server) checkJoinAddresses(ctx context.Context) error {
 		case response.GetClusterId() == 0 || response.Token == stored.Token:
 		case response.ClusterId == uint64(stored.ClusterID):
 			hasPeer = true
-			server.loop.Post(func() { server.network.SetAddress(identity.NodeID(response.NodeId), response.Address) })
+			server.loop.Post(func() { server.network.AnnounceAddress(identity.NodeID(response.NodeId), response.Address) })
 		default:
 			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
 				server.config.DataDirectory, stored.ClusterID, result.address, response.ClusterId)
