@@ -83,6 +83,12 @@ func makeConfChange(previous, next []*pb.ReplicaDescriptor) *raftpb.ConfChangeV2
 	return change
 }
 
+// hasLeft reports whether the descriptor proves that the shard no longer has the replica id.
+func (replica *Replica) hasLeft(id identity.ReplicaID) bool {
+	descriptor := replica.state.Descriptor
+	return id.GetSequence() < descriptor.NextReplicaSequence && descriptor.FindReplica(id.GetNode()).GetReplicaID() != id
+}
+
 // adoptDescriptor makes the replica follow the descriptor that job has applied.
 func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *applyJob) {
 	current := replica.state.Descriptor
@@ -93,6 +99,9 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *apply
 		if replica.leadership != nil {
 			replica.updateFollowers()
 			replica.announceMembership(previous)
+		} else if leader := identity.ReplicaID(replica.raft.BasicStatus().Lead); replica.hasLeft(leader) {
+			// Its messages are ignored from now on, even the one that says that it stepped down.
+			replica.forgetLeader()
 		}
 	} else {
 		replica.host.stats.Splits++

@@ -149,12 +149,11 @@ func (replica *Replica) broadcastMessage(message Message) {
 
 // HandleMessage processes a message that is addressed to this replica.
 func (replica *Replica) HandleMessage(message *Message) {
-	descriptor := replica.state.Descriptor
 	if message.Kind == KindRemoved {
 		replica.host.Listener.OnRemoved(replica)
 		return
 	}
-	if message.From.GetSequence() < descriptor.NextReplicaSequence && descriptor.FindReplica(message.From.GetNode()).GetReplicaID() != message.From {
+	if replica.hasLeft(message.From) {
 		if message.Kind != KindMissing {
 			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
 		}

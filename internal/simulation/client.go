@@ -27,7 +27,7 @@ var errNoResponse = errors.New("no response")
 func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client {
 	created := &client{
 		cluster: cluster, id: cluster.random.Uint64() | 1, isDirect: isDirect, routes: routing.NewCache(),
-		timeout: timeout, attemptTimeout: max(timeout/8, 50*time.Millisecond),
+		timeout: timeout, attemptTimeout: timeout / 4,
 	}
 	for _, descriptor := range cluster.founding.GetDescriptors()[1:] {
 		created.routes.Update(&pb.Route{Shard: descriptor})

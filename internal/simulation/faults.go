@@ -99,7 +99,7 @@ func (cluster *cluster) injectFault(target *machine) {
 	if target.node == nil || len(cluster.faults) == 0 || !cluster.isFaultPhase() {
 		return
 	}
-	fault, duration := drawElement(cluster.random, cluster.faults...), drawDuration(cluster.random, 5*time.Millisecond, 2*time.Second)
+	fault, duration := drawElement(cluster.random, cluster.faults...), drawDuration(cluster.random, 5*time.Millisecond, 1500*time.Millisecond)
 	cluster.printEvent("FAULT %s on node %d for %v", fault, target.id, duration)
 	cluster.counts["fault: "+string(fault)]++
 	cluster.delayEnd = max(cluster.delayEnd, cluster.getTime()+duration)

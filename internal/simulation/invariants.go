@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -46,7 +48,7 @@ func (cluster *cluster) observeNode(observed *machine) {
 			cluster.printEvent("descriptor on node %d: %v", id, route.Shard)
 			cluster.observed.descriptors[generation] = route.Shard
 			cluster.injectFaultSoon(observed, 0.2)
-		} else if first.String() != route.Shard.String() {
+		} else if first != route.Shard && !proto.Equal(first, route.Shard) {
 			cluster.reportFailure("one generation has two descriptors: %v and %v", first, route.Shard)
 		}
 		if identity.NodeID(route.LeaderNodeId) != id {

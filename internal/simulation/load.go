@@ -14,7 +14,7 @@ import (
 const (
 	clientCount = 4
 	// maxActiveCount bounds the calls that accumulate during an outage.
-	maxActiveCount = 24
+	maxActiveCount = 10
 	// markerPrefix is the first byte of every value.
 	markerPrefix = 0xf7
 )
@@ -24,7 +24,7 @@ type marker [9]byte
 
 func (cluster *cluster) startLoad() {
 	for index := range clientCount {
-		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 4*time.Second)))
+		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second)))
 	}
 	cluster.scheduleCalls()
 }

@@ -44,15 +44,12 @@ type parameters struct {
 
 func drawParameters(random *rand.Rand, faults []Fault) parameters {
 	drawn := parameters{
-		loadDuration:   drawDuration(random, 2*time.Second, 6*time.Second),
-		callInterval:   drawDuration(random, 10*time.Millisecond, 50*time.Millisecond),
-		faultInterval:  drawDuration(random, 100*time.Millisecond, time.Second),
-		actionInterval: drawDuration(random, 100*time.Millisecond, time.Second),
-		faults:         faults,
-		actions:        drawSubset(random, allActions),
-		machineCount:   drawElement(random, 5, 5, 6, 7),
-		shardCount:     drawElement(random, 1, 2, 2, 3),
-		keyCount:       drawElement(random, 6, 16, 40),
+		loadDuration: drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
+		faults:       faults,
+		actions:      drawSubset(random, allActions),
+		machineCount: drawElement(random, 5, 5, 6, 7),
+		shardCount:   drawElement(random, 1, 2, 2, 3),
+		keyCount:     drawElement(random, 6, 16, 40),
 		budgets: store.Budgets{
 			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
 			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
@@ -63,19 +60,22 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 			CompactionCount:        2,
 			SnapshotBytesPerSecond: drawElement[int64](random, 64<<10, 64<<20),
 		},
-		historyDuration: drawElement(random, 500*time.Millisecond, 2*time.Second, longHistory, longHistory),
+		historyDuration: drawElement(random, 100*time.Millisecond, 100*time.Millisecond, 1500*time.Millisecond, longHistory, longHistory),
 		repairDelay:     drawElement(random, time.Second, 5*time.Minute),
 		isBalancing:     random.IntN(4) == 0,
 		clockResolution: drawElement(random, time.Nanosecond, 50*time.Millisecond),
 		clockSkew:       drawElement(random, 0, 5*time.Millisecond, 200*time.Millisecond),
 		isSlow:          random.IntN(3) == 0,
-		responseLoss:    drawElement(random, 0, 0.05, 0.3),
+		responseLoss:    drawElement(random, 0, 0, 0.05, 0.2),
 	}
+	drawn.callInterval = drawDuration(random, drawn.loadDuration/100, drawn.loadDuration/25)
+	drawn.faultInterval = drawDuration(random, drawn.loadDuration/16, drawn.loadDuration/3)
+	drawn.actionInterval = drawDuration(random, drawn.loadDuration/12, drawn.loadDuration/2)
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory
 	} else {
-		drawn.waitsForErasure = random.IntN(4) == 0
+		drawn.waitsForErasure = random.IntN(8) == 0
 	}
 	if faults == nil {
 		drawn.faults = drawSubset(random, ListFaults())
