@@ -27,6 +27,10 @@ const (
 	windowBytes       = 16 << 20
 	socketBufferBytes = 256 << 10
 
+	// A busy node asks for a pause between batches, which applies within these limits.
+	maxPacedBatchBytes = 32 << 10
+	maxBatchInterval   = 5 * time.Millisecond
+
 	minReconnectDelay = 25 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond
 )
@@ -47,6 +51,8 @@ type connection struct {
 	isDown atomic.Bool
 	// waitingSince is when the first request after the last response was queued, or zero.
 	waitingSince atomic.Int64
+	// batchInterval is the pause after a small batch that the node last asked for.
+	batchInterval atomic.Int64
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -267,6 +273,9 @@ func (connection *connection) sendBatches(ctx context.Context, stream grpc.Clien
 		if stream.SendMsg(mem.NewBuffer(buffer, pool)) != nil {
 			return
 		}
+		if size < maxPacedBatchBytes {
+			time.Sleep(time.Duration(connection.batchInterval.Load()))
+		}
 	}
 }
 
@@ -302,6 +311,7 @@ func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 			return err
 		}
 		connection.waitingSince.Store(0)
+		connection.batchInterval.Store(int64(min(time.Duration(batch.BatchIntervalMicroseconds)*time.Microsecond, maxBatchInterval)))
 		connection.mutex.Lock()
 		for _, response := range batch.Responses {
 			calls = append(calls, connection.pending[response.Tag])

@@ -1339,10 +1339,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 }
 
 type ResponseBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Responses     []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	// If set, the node is busy and takes requests at this interval, so a client may space its
+	// batches by as much.
+	BatchIntervalMicroseconds uint32 `protobuf:"varint,2,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -1380,6 +1383,13 @@ func (x *ResponseBatch) GetResponses() []*Response {
 		return x.Responses
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetBatchIntervalMicroseconds() uint32 {
+	if x != nil {
+		return x.BatchIntervalMicroseconds
+	}
+	return 0
 }
 
 type Error struct {
@@ -1914,9 +1924,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x15.tidemark.v1.ScanPageR\x04scan\x12F\n" +
 	"\rget_timestamp\x18\x06 \x01(\v2!.tidemark.v1.GetTimestampResponseR\fgetTimestamp\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"D\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
 	"\rResponseBatch\x123\n" +
-	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\"\x97\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x15.tidemark.v1.ResponseR\tresponses\x12>\n" +
+	"\x1bbatch_interval_microseconds\x18\x02 \x01(\rR\x19batchIntervalMicroseconds\"\x97\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12*\n" +

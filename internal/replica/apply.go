@@ -22,9 +22,9 @@ const (
 // applyState orders a replica's applies.
 type applyState struct {
 	// queue holds committed entries that no job has taken.
-	queue     []*raftpb.Entry
+	queue []*raftpb.Entry
 	// newBytes is the size of the entries that were queued since the last job began.
-	newBytes int
+	newBytes  int
 	isRunning bool
 }
 

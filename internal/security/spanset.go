@@ -2,7 +2,6 @@ package security
 
 import (
 	"bytes"
-	"slices"
 	"sort"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -13,20 +12,11 @@ import (
 type spanSet []keyspan.Span
 
 func newSpanSet(spans []*pb.Span) spanSet {
-	sorted := make([]keyspan.Span, len(spans))
+	converted := make([]keyspan.Span, len(spans))
 	for index, span := range spans {
-		sorted[index] = span.GetKeySpan()
+		converted[index] = span.GetKeySpan()
 	}
-	slices.SortFunc(sorted, func(left, right keyspan.Span) int { return bytes.Compare(left.Start, right.Start) })
-	var set spanSet
-	for _, span := range sorted {
-		if last := len(set) - 1; last < 0 || !set[last].EndsAfter(span.Start) && !bytes.Equal(set[last].End, span.Start) {
-			set = append(set, span)
-		} else if !set[last].ContainsSpan(span) {
-			set[last].End = span.End
-		}
-	}
-	return set
+	return keyspan.Merge(converted)
 }
 
 // findSpan returns the span that contains key.

@@ -2,14 +2,39 @@ package server
 
 import (
 	"fmt"
+	"math/bits"
+	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 )
 
-// bufferPool has a tier for each power of two, because gRPC clears a buffer's whole capacity, and
-// its default pool has no tier between 32 KiB and 1 MiB.
-var bufferPool = mem.NewTieredBufferPool(1<<10, 1<<11, 1<<12, 1<<13, 1<<14, 1<<15, 1<<16, 1<<17, 1<<18, 1<<19, 1<<20, 1<<21)
+// maxPooledBufferBits is the logarithm of the largest capacity that is reused.
+const maxPooledBufferBits = 21
+
+// tieredPool is a mem.BufferPool with a tier for each power of two. Unlike gRPC's pools, it does not
+// clear a buffer: the codec and gRPC's frame reader overwrite every byte that they ask for.
+type tieredPool [maxPooledBufferBits + 1]sync.Pool
+
+var bufferPool = &tieredPool{}
+
+func (pool *tieredPool) Get(length int) *[]byte {
+	tier := bits.Len(uint(max(length, 1) - 1))
+	if tier > maxPooledBufferBits {
+		return new(make([]byte, length))
+	}
+	if buffer, found := pool[tier].Get().(*[]byte); found {
+		*buffer = (*buffer)[:length]
+		return buffer
+	}
+	return new(make([]byte, length, 1<<tier))
+}
+
+func (pool *tieredPool) Put(buffer *[]byte) {
+	if tier := bits.Len(uint(cap(*buffer))) - 1; tier >= 0 && tier <= maxPooledBufferBits {
+		pool[tier].Put(buffer)
+	}
+}
 
 type generatedMessage interface {
 	SizeVT() int

@@ -20,6 +20,9 @@ const (
 	minSplitBytes  = 64 << 10
 )
 
+// maxCycleInterval fits many cycles into the loop's probes and the failure detector's timeout.
+const maxCycleInterval = 5 * time.Millisecond
+
 // Config holds the flags of "tidemark start"; errors name them.
 type Config struct {
 	DataDirectory                   string
@@ -32,6 +35,8 @@ type Config struct {
 	MemoryBytes int64
 
 	History, ErasureDeadline, MaxClockOffset, RecoveryTimeout time.Duration
+	// CycleInterval is the least time between event loop cycles under load.
+	CycleInterval time.Duration
 	// SplitBytes replaces that field of Tuning.
 	SplitBytes int64
 	Tuning     directory.Tuning
@@ -78,6 +83,8 @@ func (config *Config) ValidateSettings() error {
 			config.ErasureDeadline, config.History)
 	case config.MaxClockOffset < time.Millisecond:
 		return fmt.Errorf("--max-clock-offset is %s, below the minimum of 1ms", config.MaxClockOffset)
+	case config.CycleInterval != 0 && (config.CycleInterval < time.Millisecond || config.CycleInterval > maxCycleInterval):
+		return fmt.Errorf("--cycle-interval is %s, expected 0, or 1ms to %s", config.CycleInterval, maxCycleInterval)
 	case config.Tuning.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
 	case config.SplitBytes < minSplitBytes:

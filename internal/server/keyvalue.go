@@ -79,6 +79,7 @@ func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.
 		return nil, failure
 	}
 	return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+		server.loop.CountRequests(1)
 		server.serve(request, func(response *pb.Response) {
 			server.requestBudget.release(chargedBytes)
 			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)

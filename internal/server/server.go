@@ -156,7 +156,9 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	for _, register := range services {
 		register(server)
 	}
+	server.loop.SetCycleInterval(server.config.CycleInterval)
 	go server.loop.Run()
+	go server.executor.AdaptProcessorCount(ctx)
 	server.startupReason.Store(nil)
 	go startupServer.GracefulStop()
 	go func() { _ = server.grpcServer.Serve(router.newListener(router.grpcConnections)) }()

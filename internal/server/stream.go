@@ -103,6 +103,7 @@ func (stream *clientStream) receiveRequests() error {
 			}})
 		}
 		server.loop.Post(func() {
+			server.loop.CountRequests(len(admitted))
 			for _, entry := range admitted {
 				server.serve(entry.request, entry.respond)
 			}
@@ -123,12 +124,17 @@ func (stream *clientStream) complete(result completion) {
 	// Clients that do not read can exhaust the budget, so any stream may queue one response beyond it.
 	if len(stream.completions) == 0 {
 		budget.usedBytes.Add(result.rowBytes)
-		stream.canSend.Signal()
 	} else if result.rowBytes > 0 && !budget.tryAcquire(result.rowBytes) {
 		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the unsent responses of this node reach its limit of %d bytes", budget.limitBytes)}
 	}
 	stream.completions = append(stream.completions, result)
+	// Under load, a write's response waits for a read's or for the next cycle, to share its packet.
+	if loop := stream.server.loop; result.response.Write == nil || loop.GetPacedInterval() == 0 {
+		stream.canSend.Signal()
+	} else if len(stream.completions) == 1 {
+		loop.Post(stream.canSend.Signal)
+	}
 }
 
 func (stream *clientStream) sendResponses() error {
@@ -165,6 +171,7 @@ func (stream *clientStream) sendCompletions(completions []completion) error {
 	now := stream.server.getUptime()
 	batch, batchBytes := &stream.batch, int64(0)
 	batch.Responses = batch.Responses[:0]
+	batch.BatchIntervalMicroseconds = uint32(stream.server.loop.GetPacedInterval().Microseconds())
 	for index := range completions {
 		result := &completions[index]
 		stream.server.metrics.recordRequest(result.operation, result.response.Error, now-result.startTime)

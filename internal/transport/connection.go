@@ -26,7 +26,7 @@ type connection struct {
 	queues  *sendQueues
 	decoder frameDecoder
 
-	isFlushScheduled, isRetiring, hasSentGoodbye, isClosed bool
+	isFlushScheduled, hasLazyMessage, isRetiring, hasSentGoodbye, isClosed bool
 	// idleSweepCount is the number of sweeps since the last byte was sent or received.
 	idleSweepCount int
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -79,7 +80,7 @@ func (socket *socket) Write(buffer []byte) (int, error) {
 
 // receiveBytes makes one system call, and returns the part of buffer that it filled.
 func (socket *socket) receiveBytes(buffer []byte) ([]byte, error) {
-	count, err := unix.Read(socket.descriptor, buffer)
+	count, err := socket.transferBytes(unix.SYS_READ, buffer)
 	switch {
 	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
 		return nil, nil
@@ -94,7 +95,7 @@ func (socket *socket) receiveBytes(buffer []byte) ([]byte, error) {
 // sendOutput makes one system call, and returns the number of bytes that the kernel accepted.
 // output is empty afterwards unless the socket is full.
 func (socket *socket) sendOutput() (int, error) {
-	count, err := unix.Write(socket.descriptor, socket.output[socket.sentBytes:])
+	count, err := socket.transferBytes(unix.SYS_WRITE, socket.output[socket.sentBytes:])
 	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
 		return 0, nil
 	} else if err != nil {
@@ -105,6 +106,16 @@ func (socket *socket) sendOutput() (int, error) {
 		socket.output, socket.sentBytes = socket.output[:0], 0
 	}
 	return count, nil
+}
+
+// transferBytes reads or writes without blocking. It bypasses the scheduler's system call
+// accounting, which would wake the runtime's monitor thread.
+func (socket *socket) transferBytes(systemCall uintptr, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall(systemCall, uintptr(socket.descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 func (socket *socket) closeDescriptor() { _ = unix.Close(socket.descriptor) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
@@ -21,13 +20,10 @@ const (
 	minRedialDelay, maxRedialDelay = 5 * time.Millisecond, 200 * time.Millisecond
 	defaultIdleTimeout             = time.Minute
 	sweepsPerIdleTimeout           = 6
+	// maxLazyBytes is the queue length that is worth a write of its own.
+	maxLazyBytes = 64 << 10
 	// warningInterval is the least time between two warnings about one peer.
 	warningInterval = 10 * time.Second
-)
-
-var (
-	errRestarted  = errors.New("peer restarted")
-	errSuperseded = errors.New("handshake began before the peer's latest boot was seen")
 )
 
 // TCPOptions configures a TCP transport.
@@ -89,9 +85,9 @@ type TCP struct {
 	connections map[*connection]struct{}
 	stats       Stats
 
-	unflushed     []*connection
-	flushCallback func()
-	sendTimestamp hlc.Timestamp
+	unflushed, lazyConnections []*connection
+	flushCallback              func()
+	sendTimestamp              hlc.Timestamp
 
 	// All connections share these buffers.
 	receiveBuffer, plaintextBuffer, frameBuffer []byte
@@ -176,6 +172,15 @@ func (network *TCP) GetStats() Stats {
 
 // Send implements Transport.
 func (network *TCP) Send(to identity.NodeID, channel Channel, parts ...[]byte) bool {
+	return network.queueMessage(to, channel, parts, false)
+}
+
+// SendLazy implements Transport.
+func (network *TCP) SendLazy(to identity.NodeID, channel Channel, parts ...[]byte) bool {
+	return network.queueMessage(to, channel, parts, true)
+}
+
+func (network *TCP) queueMessage(to identity.NodeID, channel Channel, parts [][]byte, isLazy bool) bool {
 	if to == network.options.NodeID {
 		payload := bytes.Join(parts, nil)
 		network.options.Loop.Post(func() {
@@ -188,21 +193,26 @@ func (network *TCP) Send(to identity.NodeID, channel Channel, parts ...[]byte) b
 	if network.options.IsBlocked != nil && network.options.IsBlocked(network.options.NodeID, to) {
 		return true
 	}
-	if queues := network.getQueues(network.peers[to]); queues == nil || !queues.pushMessage(channel, parts) {
+	state := network.peers[to]
+	if queues := network.getQueues(state); queues == nil || !queues.pushMessage(channel, parts) {
 		network.stats.DroppedMessageCount++
 		return false
 	}
 	network.stats.SentMessageCount++
+	if link := state.active; link != nil && isLazy && link.queues[channel].Len() < maxLazyBytes {
+		network.scheduleLazyFlush(link)
+	} else if link != nil {
+		network.scheduleFlush(link)
+	}
 	return true
 }
 
-// getQueues returns queues that will be flushed or connected, or nil if there is no address.
+// getQueues starts a dial if needed. It returns nil if there is no address.
 func (network *TCP) getQueues(state *peer) *sendQueues {
 	switch {
 	case state == nil:
 		return nil
 	case state.active != nil:
-		network.scheduleFlush(state.active)
 		return state.active.queues
 	case state.getAddress() == "" || network.lifetime.Err() != nil:
 		return nil
@@ -237,6 +247,27 @@ func (network *TCP) scheduleFlush(link *connection) {
 		network.options.Loop.Defer(env.PhaseSend, network.flushCallback)
 	}
 	network.unflushed = append(network.unflushed, link)
+}
+
+// scheduleLazyFlush uses one timer for all connections, so that they share its wake-up.
+func (network *TCP) scheduleLazyFlush(link *connection) {
+	if link.hasLazyMessage {
+		return
+	}
+	link.hasLazyMessage = true
+	if len(network.lazyConnections) == 0 {
+		network.options.Loop.Schedule(MaxLazyDelay, network.flushLazyConnections)
+	}
+	network.lazyConnections = append(network.lazyConnections, link)
+}
+
+func (network *TCP) flushLazyConnections() {
+	for _, link := range network.lazyConnections {
+		link.hasLazyMessage = false
+		network.scheduleFlush(link)
+	}
+	clear(network.lazyConnections)
+	network.lazyConnections = network.lazyConnections[:0]
 }
 
 func (network *TCP) flushConnections() {
@@ -283,117 +314,4 @@ func (network *TCP) reportDisconnect(state *peer, cause error) {
 	for _, callback := range network.subscribers {
 		callback(state.node)
 	}
-}
-
-func (network *TCP) scheduleDial(state *peer) {
-	if state.isDialing {
-		return
-	}
-	state.isDialing = true
-	network.options.Loop.Schedule(state.redialDelay, func() {
-		if state.active != nil || network.lifetime.Err() != nil {
-			state.isDialing = false
-			return
-		}
-		address := state.getAddress()
-		network.goroutines.Go(func() {
-			result, err := network.dialPeer(state.node, address)
-			if err != nil {
-				network.options.Loop.Post(func() { network.finishDial(state, err) })
-			} else {
-				network.postHandshake(result, func(err error) { network.finishDial(state, err) })
-			}
-		})
-	})
-}
-
-func (network *TCP) finishDial(state *peer, err error) {
-	state.isDialing = false
-	if err != nil && state.active == nil {
-		state.backlog = nil
-		state.redialDelay = min(max(2*state.redialDelay, minRedialDelay), maxRedialDelay)
-		network.reportDisconnect(state, err)
-		state.prefersAnnounced = !state.prefersAnnounced
-	} else if state.backlog != nil {
-		network.scheduleDial(state)
-	}
-}
-
-func (network *TCP) acceptConnections() {
-	acceptUntilClosed(network.options.Listener, func(incoming net.Conn) {
-		network.goroutines.Go(func() {
-			result, err := network.acceptPeer(incoming)
-			if err == nil {
-				network.postHandshake(result, func(error) {})
-			} else if network.lifetime.Err() == nil {
-				network.acceptWarnings.Do(func() {
-					network.options.Logger.Warn("refused peer connection", "address", incoming.RemoteAddr().String(), "error", err)
-				})
-			}
-		})
-	})
-}
-
-// postHandshake passes result to the loop, where done receives the outcome of adopting it.
-func (network *TCP) postHandshake(result *handshake, done func(error)) {
-	network.unadopted.Store(result, nil)
-	network.options.Loop.Post(func() {
-		if _, isOpen := network.unadopted.LoadAndDelete(result); isOpen {
-			err := network.adoptConnection(result)
-			if err != nil {
-				result.socket.closeDescriptor()
-			}
-			done(err)
-		}
-	})
-}
-
-// adoptBoot makes the boot of result current. Boot IDs have no order, but a node runs one process
-// at a time: a boot that was alive after another one was seen is the later of the two.
-func (network *TCP) adoptBoot(state *peer, result *handshake) error {
-	if state.bootID == result.peer.BootID {
-		return nil
-	}
-	if state.bootID != 0 && result.startTime < state.bootSeenTime {
-		return errSuperseded
-	}
-	for link := range network.connections {
-		if link.owner == state {
-			link.close(errRestarted)
-		}
-	}
-	state.bootID, state.bootSeenTime = result.peer.BootID, network.options.Loop.GetMonotonicTime()
-	return nil
-}
-
-func (network *TCP) adoptConnection(result *handshake) error {
-	state := network.getPeer(result.peer.NodeID)
-	if err := network.adoptBoot(state, result); err != nil {
-		return err
-	}
-	link := &connection{handshake: result, network: network, owner: state, queues: &sendQueues{}}
-	link.tls, _ = result.stream.(*tls.Conn)
-	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage}
-	var err error
-	if link.watch, err = network.options.Loop.Watch(result.socket.descriptor, link.handleReady); err != nil {
-		return err
-	}
-	network.connections[link] = struct{}{}
-	state.announcedAddress, state.prefersAnnounced, state.redialDelay = result.address, true, 0
-
-	// Of two connections, both nodes keep the one that the lower node dialed, or else the newer.
-	if state.active != nil && state.active.dialer < link.dialer {
-		link.retire()
-	} else {
-		if state.active != nil {
-			state.active.retire()
-		}
-		state.active = link
-		if state.backlog != nil {
-			link.queues, state.backlog = state.backlog, nil
-			network.scheduleFlush(link)
-		}
-	}
-	link.processInput(nil) // TLS may have read beyond the handshake.
-	return nil
 }

@@ -151,6 +151,27 @@ func TestHeartbeatOvertakesBulkData(t *testing.T) {
 	require.Equal(t, []Channel{ChannelLiveness, ChannelRPC, ChannelReplica, ChannelSnapshot}, actual)
 }
 
+func TestLazyMessagesShareWrites(t *testing.T) {
+	sender, receiver := startNode(t, 1, nil), startNode(t, 2, nil)
+	sender.sendTo(receiver, ChannelReplica, []byte("a"))
+	receiver.waitForMessages(1)
+	var isFlushScheduled bool
+	sender.runOnLoop(func() {
+		sender.SendLazy(2, ChannelReplica, []byte("b"))
+		isFlushScheduled = len(sender.unflushed) > 0
+		sender.Send(2, ChannelReplica, []byte("c"))
+	})
+	require.False(t, isFlushScheduled)
+	receiver.waitForMessages(3)
+	sender.runOnLoop(func() { sender.SendLazy(2, ChannelReplica, []byte("d")) })
+	var actual []byte
+	for _, message := range receiver.waitForMessages(4) {
+		actual = append(actual, message.payload...)
+	}
+	require.Equal(t, "abcd", string(actual))
+	sender.waitUntil("three writes", func() bool { return sender.GetStats().WriteCallCount == 3 })
+}
+
 func TestSendRefusesWhatItCannotQueue(t *testing.T) {
 	sender, receiver := startNode(t, 1, nil), startNode(t, 2, nil)
 	var actual []bool

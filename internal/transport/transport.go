@@ -4,11 +4,18 @@
 // altered. On a healthy connection, the messages of one channel arrive in order.
 package transport
 
-import "github.com/wilvane/tidemark/internal/identity"
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
 
 // MaxMessageBytes is the size of the largest message. It holds a batch of the maximum size with
 // its encoding overhead.
 const MaxMessageBytes = 64 << 20
+
+// MaxLazyDelay is the longest time for which SendLazy holds a message.
+const MaxLazyDelay = 20 * time.Millisecond
 
 // Channel is an independent message queue to each peer, so that one kind of traffic cannot
 // starve another.
@@ -34,6 +41,9 @@ type Transport interface {
 	// dropped the message: the address is unknown, the queue is full or the message is too large.
 	// A message to the node itself is delivered in a later callback.
 	Send(to identity.NodeID, channel Channel, parts ...[]byte) bool
+	// SendLazy is Send for a message that is not worth a packet of its own. It keeps its order, and
+	// leaves with the next Send to the same node, or within MaxLazyDelay.
+	SendLazy(to identity.NodeID, channel Channel, parts ...[]byte) bool
 	// SetAddress records where node listens. A node that connects also announces its address.
 	SetAddress(node identity.NodeID, address string)
 	// GetBootID returns the latest known boot of node, or zero. In a handler, it is the boot that

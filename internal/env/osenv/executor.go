@@ -3,6 +3,8 @@ package osenv
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
 )
@@ -11,6 +13,8 @@ import (
 type Executor struct {
 	pools   [env.TaskClassCount]pool
 	workers sync.WaitGroup
+	// busyTime is the wall time that finished tasks have taken, in nanoseconds.
+	busyTime atomic.Int64
 }
 
 type pool struct {
@@ -35,7 +39,7 @@ func NewExecutor() *Executor {
 		pool := &executor.pools[class]
 		pool.hasTask.L = &pool.mutex
 		for range workerCount {
-			executor.workers.Go(pool.runWorker)
+			executor.workers.Go(func() { executor.runWorker(pool) })
 		}
 	}
 	return executor
@@ -62,9 +66,11 @@ func (executor *Executor) Close() {
 	executor.workers.Wait()
 }
 
-func (pool *pool) runWorker() {
+func (executor *Executor) runWorker(pool *pool) {
 	for task := pool.waitForTask(); task != nil; task = pool.waitForTask() {
+		startTime := time.Now()
 		task()
+		executor.busyTime.Add(int64(time.Since(startTime)))
 	}
 }
 

@@ -3,6 +3,7 @@ package osenv
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,7 @@ var ErrStopped = errors.New("event loop has stopped")
 
 // LoopStats counts a loop's work.
 type LoopStats struct {
-	CycleCount uint64
+	CycleCount, PacedCycleCount uint64
 	// BusyTime is the wall time spent in cycles.
 	BusyTime time.Duration
 }
@@ -29,6 +30,8 @@ type Loop struct {
 	poller     *poller
 	isStopping atomic.Bool
 	stopped    chan struct{}
+	// pacedInterval is cycleInterval while the loop is paced, and otherwise zero.
+	pacedInterval atomic.Int64
 
 	mutex     sync.Mutex
 	posted    []func()
@@ -38,6 +41,9 @@ type Loop struct {
 	deferred env.DeferQueue
 	timers   env.TimerQueue
 	stats    LoopStats
+
+	pacer                         pacer
+	cycleInterval, cycleStartTime time.Duration
 }
 
 // NewLoop returns a loop that is not running yet.
@@ -48,6 +54,18 @@ func NewLoop() (*Loop, error) {
 	}
 	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{})}, nil
 }
+
+// SetCycleInterval sets the least time between the starts of two cycles, for as long as the load
+// is high and the delay does not reduce it. Zero, the default, never delays a cycle. Only the
+// loop may call it.
+func (loop *Loop) SetCycleInterval(interval time.Duration) { loop.cycleInterval = interval }
+
+// GetPacedInterval returns the time between cycles while they are delayed, and otherwise zero.
+// It is safe for concurrent use.
+func (loop *Loop) GetPacedInterval() time.Duration { return time.Duration(loop.pacedInterval.Load()) }
+
+// CountRequests reports newly arrived client requests, which are the load. Only the loop may call it.
+func (loop *Loop) CountRequests(count int) { loop.pacer.countRequests(count) }
 
 // GetWallTime implements env.Clock.
 func (loop *Loop) GetWallTime() time.Time { return time.Now() }
@@ -112,18 +130,44 @@ func (loop *Loop) Stop() {
 	<-loop.stopped
 }
 
+// waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
-	timeout := time.Minute
-	if deadline, hasTimer := loop.timers.GetNextDeadline(); hasTimer {
-		timeout = min(timeout, max(deadline-loop.GetMonotonicTime(), 0))
+	isPaced := loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now())
+	if isPaced {
+		loop.pacedInterval.Store(int64(loop.cycleInterval))
+	} else {
+		loop.pacedInterval.Store(0)
 	}
+	// A paced loop sleeps through packets and posts. So does one that lacks a file descriptor.
+	if isPaced || loop.poller.attachToRuntime() != nil {
+		loop.poller.detachFromRuntime()
+		loop.stats.PacedCycleCount++
+		if delay := loop.cycleStartTime + max(loop.cycleInterval, time.Millisecond) - loop.GetMonotonicTime(); delay > 0 {
+			time.Sleep(delay)
+			loop.poller.collectEvents()
+			return
+		}
+	} else if loop.prepareWait() {
+		loop.poller.waitForEvents()
+		return
+	}
+	runtime.Gosched() // Starts the last cycle's tasks even if no other processor is idle.
+	loop.poller.collectEvents()
+}
+
+// prepareWait makes the next timer or Post end a wait. It returns false if one is already due.
+func (loop *Loop) prepareWait() bool {
+	deadline, hasTimer := loop.timers.GetNextDeadline()
+	if !hasTimer {
+		deadline = loop.cycleStartTime + time.Hour
+	} else if deadline <= loop.GetMonotonicTime() {
+		return false
+	}
+	loop.poller.setDeadline(loop.origin.Add(deadline))
 	loop.mutex.Lock()
-	if len(loop.posted) > 0 {
-		timeout = 0
-	}
-	loop.isWaiting = timeout > 0
-	loop.mutex.Unlock()
-	loop.poller.wait(timeout)
+	defer loop.mutex.Unlock()
+	loop.isWaiting = len(loop.posted) == 0
+	return loop.isWaiting
 }
 
 func (loop *Loop) runCycle() {
@@ -132,6 +176,7 @@ func (loop *Loop) runCycle() {
 	loop.mutex.Unlock()
 
 	startTime, timerLimit := loop.GetMonotonicTime(), loop.timers.GetSequence()
+	loop.cycleStartTime = startTime
 	for index, callback := range loop.running {
 		loop.running[index] = nil
 		callback()

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,31 +54,33 @@ func (watch *Watch) Close() {
 	}
 }
 
-// poller wraps a level-triggered epoll instance.
+// poller wraps a level-triggered epoll instance. It waits in the Go runtime's own poller, because
+// a goroutine that blocks in epoll_wait keeps its processor until another thread takes it away.
 type poller struct {
-	epollDescriptor, wakeDescriptor int
-	watches                         map[int32]*Watch
-	events                          []unix.EpollEvent
+	descriptor int
+	watches    map[int32]*Watch
+	events     []unix.EpollEvent
+	isClosed   bool
 
-	mutex    sync.Mutex // Orders wake before close.
-	isClosed bool
+	// file is a duplicate of descriptor that the runtime polls, or nil while the loop is paced.
+	file    atomic.Pointer[os.File]
+	rawFile syscall.RawConn
+	// tryCollect is bound once, to avoid an allocation in each cycle.
+	tryCollect func(uintptr) bool
 }
 
 func newPoller() (*poller, error) {
-	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(epollDescriptor))
+	result := &poller{descriptor: descriptor, watches: map[int32]*Watch{}, events: make([]unix.EpollEvent, 0, maxEventsPerCycle)}
+	result.tryCollect = func(uintptr) bool {
+		result.collectEvents()
+		return len(result.events) > 0
 	}
-	result := &poller{
-		epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor,
-		watches: map[int32]*Watch{}, events: make([]unix.EpollEvent, 0, maxEventsPerCycle),
-	}
-	// Edge triggering reports each write, so the counter is never read.
-	if err := result.setInterest(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
+	// os.NewFile registers only a non-blocking descriptor with the runtime.
+	if err := errors.Join(unix.SetNonblock(descriptor, true), result.attachToRuntime()); err != nil {
 		result.close()
 		return nil, err
 	}
@@ -85,17 +89,61 @@ func newPoller() (*poller, error) {
 
 func (poller *poller) setInterest(operation, descriptor int, events uint32) error {
 	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(poller.epollDescriptor, operation, descriptor, &event))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(poller.descriptor, operation, descriptor, &event))
 }
 
-// wait collects the ready descriptors. It may return before timeout without any.
-func (poller *poller) wait(timeout time.Duration) {
-	timeoutMilliseconds := int((timeout + time.Millisecond - 1) / time.Millisecond)
-	eventCount, err := unix.EpollWait(poller.epollDescriptor, poller.events[:maxEventsPerCycle], timeoutMilliseconds)
-	if err != nil && !errors.Is(err, unix.EINTR) {
-		panic(fmt.Sprintf("osenv: epoll_wait: %v", err))
+// attachToRuntime enables setDeadline, waitForEvents and wake.
+func (poller *poller) attachToRuntime() error {
+	if poller.file.Load() != nil {
+		return nil
 	}
-	poller.events = poller.events[:max(eventCount, 0)]
+	duplicate, err := unix.FcntlInt(uintptr(poller.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	file := os.NewFile(uintptr(duplicate), "epoll")
+	poller.file.Store(file)
+	// Setting a deadline fails if the runtime does not poll the file.
+	if err = file.SetReadDeadline(time.Time{}); err == nil {
+		poller.rawFile, err = file.SyscallConn()
+	}
+	if err != nil {
+		poller.detachFromRuntime()
+	}
+	return err
+}
+
+// detachFromRuntime keeps packets from waking a thread.
+func (poller *poller) detachFromRuntime() {
+	if file := poller.file.Swap(nil); file != nil {
+		_ = file.Close()
+	}
+}
+
+func (poller *poller) setDeadline(deadline time.Time) {
+	_ = poller.file.Load().SetReadDeadline(deadline) // Fails only for a nil or closed file, on which nothing waits.
+}
+
+// wake ends the wait that follows the last setDeadline. It is safe for concurrent use.
+func (poller *poller) wake() { poller.setDeadline(time.Unix(1, 0)) }
+
+// waitForEvents collects events once there are any, or after the deadline or wake.
+func (poller *poller) waitForEvents() {
+	if poller.rawFile.Read(poller.tryCollect) != nil {
+		poller.collectEvents()
+	}
+}
+
+// collectEvents does not block, so it bypasses the scheduler's system call accounting.
+func (poller *poller) collectEvents() {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(poller.events))), maxEventsPerCycle, 0, 0, 0)
+	if errno == unix.EINTR {
+		count = 0
+	} else if errno != 0 {
+		panic(fmt.Sprintf("osenv: epoll_pwait: %v", errno))
+	}
+	poller.events = poller.events[:count]
 }
 
 func (poller *poller) dispatchEvents() {
@@ -106,19 +154,8 @@ func (poller *poller) dispatchEvents() {
 	}
 }
 
-// wake ends the current or next wait. It is safe for concurrent use.
-func (poller *poller) wake() {
-	poller.mutex.Lock()
-	defer poller.mutex.Unlock()
-	if !poller.isClosed {
-		_, _ = unix.Write(poller.wakeDescriptor, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // Fails only when the 64-bit counter overflows.
-	}
-}
-
 func (poller *poller) close() {
-	poller.mutex.Lock()
-	defer poller.mutex.Unlock()
 	poller.isClosed = true
-	_ = unix.Close(poller.wakeDescriptor)
-	_ = unix.Close(poller.epollDescriptor)
+	poller.detachFromRuntime()
+	_ = unix.Close(poller.descriptor)
 }

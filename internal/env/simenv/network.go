@@ -118,6 +118,8 @@ type Transport struct {
 	boots       map[identity.NodeID]*Process // The latest boot seen of each peer.
 	peers       map[identity.NodeID]struct{} // The nodes that it has a connection with.
 	outbox      []message
+	// lazyMessages wait for a Send to their node, or for a timer.
+	lazyMessages []message
 }
 
 type message struct {
@@ -165,16 +167,48 @@ func (network *Transport) SubscribeDisconnect(callback func(identity.NodeID)) {
 
 // Send implements transport.Transport.
 func (network *Transport) Send(to identity.NodeID, channel transport.Channel, parts ...[]byte) bool {
-	payload := bytes.Join(parts, nil)
-	target := network.process.world.transports[to]
-	if len(payload) > transport.MaxMessageBytes || target != nil && target.address != "" && target.address != network.addresses[to] {
-		return false
+	outgoing, isValid := network.newMessage(to, channel, parts)
+	if isValid {
+		network.lazyMessages = slices.DeleteFunc(network.lazyMessages, func(lazy message) bool {
+			if lazy.to == to {
+				network.queueMessage(lazy)
+			}
+			return lazy.to == to
+		})
+		network.queueMessage(outgoing)
 	}
+	return isValid
+}
+
+// SendLazy implements transport.Transport.
+func (network *Transport) SendLazy(to identity.NodeID, channel transport.Channel, parts ...[]byte) bool {
+	outgoing, isValid := network.newMessage(to, channel, parts)
+	if isValid {
+		if len(network.lazyMessages) == 0 {
+			network.process.Schedule(transport.MaxLazyDelay, func() {
+				for _, lazy := range network.lazyMessages {
+					network.queueMessage(lazy)
+				}
+				network.lazyMessages = nil
+			})
+		}
+		network.lazyMessages = append(network.lazyMessages, outgoing)
+	}
+	return isValid
+}
+
+func (network *Transport) newMessage(to identity.NodeID, channel transport.Channel, parts [][]byte) (outgoing message, isValid bool) {
+	outgoing = message{to: to, channel: channel, payload: bytes.Join(parts, nil)}
+	target := network.process.world.transports[to]
+	hasAddress := target == nil || target.address == "" || target.address == network.addresses[to]
+	return outgoing, hasAddress && len(outgoing.payload) <= transport.MaxMessageBytes
+}
+
+func (network *Transport) queueMessage(outgoing message) {
 	if len(network.outbox) == 0 {
 		network.process.Defer(env.PhaseSend, network.flushOutbox)
 	}
-	network.outbox = append(network.outbox, message{to: to, channel: channel, payload: payload})
-	return true
+	network.outbox = append(network.outbox, outgoing)
 }
 
 func (network *Transport) flushOutbox() {

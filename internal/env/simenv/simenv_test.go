@@ -77,6 +77,22 @@ func TestDelayedMessageOfEarlierBootIsDropped(t *testing.T) {
 	require.Equal(t, []string{"new"}, received)
 }
 
+func TestLazyMessageWaitsForSendOrTimer(t *testing.T) {
+	world := NewWorld(1)
+	var actual string
+	sender := world.StartProcess().NewTransport(1, "", nil)
+	world.StartProcess().NewTransport(2, "", nil).Register(transport.ChannelRPC, func(_ identity.NodeID, payload []byte) { actual += string(payload) })
+	sender.SendLazy(2, transport.ChannelRPC, []byte("a"))
+	world.RunFor(time.Millisecond)
+	require.Empty(t, actual)
+	sender.Send(2, transport.ChannelRPC, []byte("b"))
+	sender.SendLazy(2, transport.ChannelRPC, []byte("c"))
+	world.RunFor(time.Millisecond)
+	require.Equal(t, "ab", actual)
+	world.RunFor(transport.MaxLazyDelay)
+	require.Equal(t, "abc", actual)
+}
+
 func TestPauseStallAndKill(t *testing.T) {
 	world := NewWorld(1)
 	process := world.StartProcess()

@@ -1,0 +1,70 @@
+package osenv
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	usageSampleInterval = 100 * time.Millisecond
+	// usageSampleCount is how many samples a peak keeps its processors for.
+	usageSampleCount = 10
+	// targetUtilization is the share of its processors that the process should use at a peak.
+	targetUtilization = 0.75
+	// saturatedUtilization is the share above which the demand is unknown, so the count doubles.
+	saturatedUtilization = 0.9
+)
+
+// minProcessorCount leaves a processor for the loop while another is in a system call.
+const minProcessorCount = 2
+
+// processorPlanner chooses GOMAXPROCS from the recent CPU usage.
+type processorPlanner struct {
+	maxCount int
+	demands  [usageSampleCount]int
+}
+
+// planCount takes the averages of the last interval, during which count processors were available.
+// A task that waits for the disk uses no core, but holds a processor.
+func (planner *processorPlanner) planCount(usedCores, runningTasks float64, count int) int {
+	copy(planner.demands[1:], planner.demands[:])
+	planner.demands[0] = int(math.Ceil(max(usedCores/targetUtilization, runningTasks+0.5)))
+	planned := slices.Max(planner.demands[:])
+	if usedCores >= saturatedUtilization*float64(count) {
+		planned = max(planned, 2*count)
+	}
+	return min(max(planned, minProcessorCount), planner.maxCount)
+}
+
+// AdaptProcessorCount keeps GOMAXPROCS just above the process's CPU usage, and at most at its
+// initial value, until ctx ends. While a processor is idle, the Go scheduler wakes a thread for
+// every hand-off between goroutines; without one, a hand-off needs no system call.
+func (executor *Executor) AdaptProcessorCount(ctx context.Context) {
+	count := runtime.GOMAXPROCS(0)
+	if count <= minProcessorCount {
+		return
+	}
+	planner := processorPlanner{maxCount: count}
+	defer runtime.GOMAXPROCS(count)
+	for ctx.Err() == nil {
+		startTime, startCPUTime := time.Now(), getCPUTime()
+		time.Sleep(usageSampleInterval)
+		elapsed := float64(time.Since(startTime))
+		planned := planner.planCount(float64(getCPUTime()-startCPUTime)/elapsed, float64(executor.busyTime.Swap(0))/elapsed, count)
+		if planned != count {
+			count = planned
+			runtime.GOMAXPROCS(count)
+		}
+	}
+}
+
+func getCPUTime() time.Duration {
+	var value unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &value) // This clock always exists.
+	return time.Duration(value.Nano())
+}
