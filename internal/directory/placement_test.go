@@ -251,3 +251,32 @@ func TestMovesDoNotDelayWrites(t *testing.T) {
 	})
 	require.Less(t, longestDelay, 100*time.Millisecond)
 }
+
+// Two voters miss the move of their whole shard, and restart while the directory is down. They
+// must not recreate the erased replicas of the other three and elect a second leader.
+func TestStaleReplicasDoNotRecreateTheirShard(t *testing.T) {
+	const dataShardID = identity.DirectoryShardID + 1
+	cluster := newTestCluster(t, 20, directory.Tuning{DisableBalancing: true})
+	cluster.writeRows(1)
+	cluster.world.RunFor(5 * time.Second)
+	cluster.killNodes(cluster.nodes[3:5]...)
+	// Nodes whose IDs differ by a multiple of zoneCount are in the same zone.
+	for shardIndex, offset := range []uint32{12, 6} {
+		for _, from := range []uint32{5, 4, 3, 2, 1} {
+			request := &pb.MoveReplicaRequest{ShardId: uint64(shardIndex + 1), FromNodeId: from, ToNodeId: from + offset}
+			cluster.waitUntil("the replica has moved", time.Minute, func() bool {
+				failure := cluster.run(cluster.getLiveNode(), func(via *directory.Directory, done func(*pb.Error)) { via.MoveReplica(request, done) })
+				return failure == nil && cluster.listDescriptors()[shardIndex].FindReplica(identity.NodeID(from)) == nil
+			})
+		}
+	}
+	cluster.world.RunFor(5 * time.Second)
+	cluster.killNodes(cluster.nodes[12:]...)
+	cluster.restartNodes(cluster.nodes[:5]...)
+	for range 100 {
+		cluster.world.RunFor(100 * time.Millisecond)
+		for _, former := range cluster.nodes[:5] {
+			require.Zero(t, former.Store.GetRoute(dataShardID).GetLeaderNodeId(), "node %d", former.id)
+		}
+	}
+}

@@ -234,13 +234,19 @@ func (engine *Engine) retireTree(shardID identity.ShardID) {
 // RemoveShard closes the shard's tree and durably removes its checkpoint, if it has them.
 func (engine *Engine) RemoveShard(shardID identity.ShardID) error {
 	engine.retireTree(shardID)
-	if engine.manifest.GetCheckpoint(uint64(shardID)) == nil {
+	checkpoint := engine.manifest.GetCheckpoint(uint64(shardID))
+	if checkpoint == nil {
 		return nil
 	}
 	defer engine.tryRemoveObsoleteFiles()
 	return engine.commitChanges(&manifestpb.Change{
-		Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: uint64(shardID)},
+		Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: uint64(shardID), ReplicaId: checkpoint.ReplicaId},
 	})
+}
+
+// IsRemoved reports whether RemoveShard has ever removed this replica, or a later one of its shard.
+func (engine *Engine) IsRemoved(shardID identity.ShardID, replicaID identity.ReplicaID) bool {
+	return uint64(replicaID) <= engine.manifest.GetRemovedReplicaID(uint64(shardID))
 }
 
 // GetErasedThrough returns a timestamp at which no version in any of the engine's files is hidden

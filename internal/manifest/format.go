@@ -60,7 +60,10 @@ func getPayloadAt(data []byte, offset int) ([]byte, bool) {
 
 // Decode returns the checkpoints in the contents of a manifest file, ordered by shard ID. It
 // ignores a damaged last frame, which is a commit that a crash interrupted.
-func Decode(data []byte) ([]*manifestpb.Checkpoint, error) {
+func Decode(data []byte) ([]*manifestpb.Checkpoint, error) { return decodeFile(data, removalSet{}) }
+
+// decodeFile is Decode, and also fills removals.
+func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
 	offset := 0
 	for {
@@ -71,7 +74,7 @@ func Decode(data []byte) ([]*manifestpb.Checkpoint, error) {
 		if version := binary.LittleEndian.Uint32(data[offset+4:]); version != formatVersion {
 			return nil, fmt.Errorf("read manifest: format version %d is not supported: expected %d", version, formatVersion)
 		}
-		if err := checkpoints.applyPayload(payload); err != nil {
+		if err := checkpoints.applyPayload(payload, removals); err != nil {
 			return nil, fmt.Errorf("read manifest: %w: frame at offset %d: %w", table.ErrCorruption, offset, err)
 		}
 		offset += frameHeaderBytes + len(payload)
@@ -87,6 +90,25 @@ func Decode(data []byte) ([]*manifestpb.Checkpoint, error) {
 	return checkpoints.listCheckpoints(), nil
 }
 
+// removalSet maps shard IDs to the highest replica ID that was removed. It only grows.
+type removalSet map[uint64]uint64
+
+func (set removalSet) applyChange(change *manifestpb.Change) {
+	if removed := change.Checkpoint; change.Kind == manifestpb.ChangeKind_CHANGE_KIND_REMOVE && removed.ReplicaId > set[removed.ShardId] {
+		set[removed.ShardId] = removed.ReplicaId
+	}
+}
+
+// listChanges returns the changes that record the set in an empty manifest.
+func (set removalSet) listChanges() (changes []*manifestpb.Change) {
+	for _, shardID := range slices.Sorted(maps.Keys(set)) {
+		changes = append(changes, &manifestpb.Change{
+			Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: shardID, ReplicaId: set[shardID]},
+		})
+	}
+	return changes
+}
+
 // checkpointSet maps shard IDs to immutable checkpoints.
 type checkpointSet map[uint64]*manifestpb.Checkpoint
 
@@ -98,7 +120,7 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 	return checkpoints
 }
 
-func (set checkpointSet) applyPayload(payload []byte) error {
+func (set checkpointSet) applyPayload(payload []byte, removals removalSet) error {
 	var edit manifestpb.Edit
 	if err := edit.UnmarshalVT(payload); err != nil {
 		return err
@@ -107,6 +129,7 @@ func (set checkpointSet) applyPayload(payload []byte) error {
 		if err := set.applyChange(change); err != nil {
 			return err
 		}
+		removals.applyChange(change)
 	}
 	return nil
 }

@@ -47,6 +47,7 @@ type Manifest struct {
 	stateMutex      sync.Mutex
 	waiting         *commitGroup
 	checkpoints     checkpointSet
+	removals        removalSet
 	referenceCounts map[table.Number]int
 	// supersededThrough is the lowest GC threshold among the superseded checkpoints in the
 	// file. Their metadata may hold the values of prepared writes above it.
@@ -63,11 +64,12 @@ type commitGroup struct {
 // Open reads the manifest in directory, or creates an empty one, and returns its checkpoints
 // in shard ID order. They are durable on return, and must not be modified.
 func Open(fileSystem env.FS, directory string) (*Manifest, []*manifestpb.Checkpoint, error) {
-	checkpoints, err := ReadFile(fileSystem, filepath.Join(directory, FileName))
+	removals := removalSet{}
+	checkpoints, err := readFile(fileSystem, filepath.Join(directory, FileName), removals)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	manifest := &Manifest{fs: fileSystem, directory: directory, checkpoints: checkpointSet{}, referenceCounts: map[table.Number]int{}}
+	manifest := &Manifest{fs: fileSystem, directory: directory, checkpoints: checkpointSet{}, removals: removals, referenceCounts: map[table.Number]int{}}
 	for _, checkpoint := range checkpoints {
 		manifest.checkpoints[checkpoint.ShardId] = checkpoint
 		manifest.countReferences(checkpoint, 1)
@@ -81,6 +83,10 @@ func Open(fileSystem env.FS, directory string) (*Manifest, []*manifestpb.Checkpo
 
 // ReadFile returns the checkpoints in the manifest at path without modifying it.
 func ReadFile(fileSystem env.FS, path string) ([]*manifestpb.Checkpoint, error) {
+	return readFile(fileSystem, path, removalSet{})
+}
+
+func readFile(fileSystem env.FS, path string, removals removalSet) ([]*manifestpb.Checkpoint, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("open manifest: %w", err)
@@ -94,7 +100,7 @@ func ReadFile(fileSystem env.FS, path string) ([]*manifestpb.Checkpoint, error) 
 	if _, err := io.ReadFull(io.NewSectionReader(file, 0, size), data); err != nil {
 		return nil, fmt.Errorf("read manifest: %w", err)
 	}
-	return Decode(data)
+	return decodeFile(data, removals)
 }
 
 // Commit applies changes atomically and durably, and retains them. After an error that does not
@@ -165,6 +171,7 @@ func (manifest *Manifest) applyChanges(changes []*manifestpb.Change) {
 		if err := manifest.checkpoints.applyChange(change); err != nil {
 			panic(err)
 		}
+		manifest.removals.applyChange(change)
 		manifest.countReferences(manifest.checkpoints[shardID], 1)
 		manifest.countReferences(previous, -1)
 		if previous != nil && change.Kind != manifestpb.ChangeKind_CHANGE_KIND_COMPACT {
@@ -182,7 +189,7 @@ func (manifest *Manifest) countReferences(checkpoint *manifestpb.Checkpoint, del
 	}
 }
 
-// Rewrite replaces the file with one that holds only the current checkpoints.
+// Rewrite replaces the file with one that holds only the removals and the current checkpoints.
 func (manifest *Manifest) Rewrite() error {
 	manifest.fileMutex.Lock()
 	defer manifest.fileMutex.Unlock()
@@ -193,7 +200,7 @@ func (manifest *Manifest) Rewrite() error {
 }
 
 func (manifest *Manifest) rewriteFile() error {
-	var changes []*manifestpb.Change
+	changes := manifest.removals.listChanges()
 	for _, checkpoint := range manifest.checkpoints.listCheckpoints() {
 		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
 	}
@@ -236,6 +243,13 @@ func (manifest *Manifest) GetCheckpoint(shardID uint64) *manifestpb.Checkpoint {
 	manifest.stateMutex.Lock()
 	defer manifest.stateMutex.Unlock()
 	return manifest.checkpoints[shardID]
+}
+
+// GetRemovedReplicaID returns the highest ID among the shard's removed replicas, or zero.
+func (manifest *Manifest) GetRemovedReplicaID(shardID uint64) uint64 {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	return manifest.removals[shardID]
 }
 
 // IsReferenced reports whether a checkpoint includes the table.

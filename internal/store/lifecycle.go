@@ -91,17 +91,23 @@ func (store *Store) discardReplica(local *localShard, done func()) {
 	})
 }
 
-// removeShard erases a replica that its shard no longer has.
+// removeShard erases a replica that its shard no longer has. The manifest remembers its ID, so that
+// no snapshot creates it again: with their erased peers back, the replicas that missed a move could
+// elect a second leader. The log records go last, so that a crash cannot make a voter forget them.
 func (store *Store) removeShard(local *localShard) {
 	if local.isBusy {
 		return
 	}
 	store.options.Logger.Debug("removing replica", "shard", local.id)
-	store.discardReplica(local, func() {
+	removed := local.replica
+	store.stopReplica(local, func() {
 		store.runTask(env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
 			if err != nil {
 				store.fail(fmt.Errorf("remove shard %d: %w", local.id, err))
 				return
+			}
+			if removed != nil {
+				removed.GetLogGroup().Remove()
 			}
 			store.stats.RemovedReplicas++
 			store.releaseShard(local)
@@ -169,7 +175,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeShard(local)
 	}
-	if message.Kind != replica.KindMissing && message.Kind != replica.KindRemoved {
+	if message.Kind != replica.KindMissing && message.Kind != replica.KindRemoved && !store.engine.IsRemoved(message.Shard, message.To) {
 		store.host.SendMessage(&replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From})
 	}
 }

@@ -111,6 +111,8 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	}
 	local := store.shardsByID[snapshot.spec.ShardID]
 	switch {
+	case store.engine.IsRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
+		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		return makeRefusal("the disk is full")
 	case local == nil:

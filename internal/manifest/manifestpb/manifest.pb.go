@@ -31,7 +31,8 @@ const (
 	ChangeKind_CHANGE_KIND_ADVANCE ChangeKind = 2
 	// Replaces only tables, erased_through, tombstones_dropped_through and shadowed_from.
 	ChangeKind_CHANGE_KIND_COMPACT ChangeKind = 3
-	// Removes the shard's checkpoint. Only shard_id is set.
+	// Removes the shard's checkpoint. Only shard_id and replica_id are set. The highest removed
+	// replica_id of each shard is kept for ever: a rewritten file begins with these changes.
 	ChangeKind_CHANGE_KIND_REMOVE ChangeKind = 4
 )
 
