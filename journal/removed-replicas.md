@@ -34,5 +34,5 @@ commit and not before, so a crash in between cannot leave a voter without its lo
 
 ## The wrong guess
 
-The warning looked like a false alarm about learners for ten minutes. The checker's verdict appeared only
+The warning first looked like a false alarm about learners. The checker's verdict appeared only
 when the run was cancelled, because a scenario prints violations at its end.

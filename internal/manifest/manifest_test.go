@@ -123,7 +123,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checkpoints, _ := Decode(data)
 		// The payload decoder gets the input too, as if its checksum had matched.
-		if set := (checkpointSet{}); set.applyPayload(data) == nil {
+		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}) == nil {
 			checkpoints = append(checkpoints, set.listCheckpoints()...)
 		}
 		for _, checkpoint := range checkpoints {
