@@ -77,7 +77,9 @@ func startCluster(b *testing.B) *testCluster {
 		b.Cleanup(func() { _ = connection.Close() })
 		stubs[node.ID], cluster.database = pb.NewKeyValueClient(connection), workload.NewClusterDatabase(goClient, connection)
 	}
-	findLeader := func(key []byte) identity.NodeID { return identity.NodeID(cluster.routes.Find(key).LeaderNodeId) }
+	findLeader := func(key []byte) identity.NodeID {
+		return identity.NodeID(max(cluster.routes.Find(key).LeaderNodeId, 1))
+	}
 	cluster.callers = map[string]caller{
 		"go":        goCaller{goClient},
 		"unary":     unaryCaller{func(key []byte) pb.KeyValueClient { return stubs[findLeader(key)] }},
