@@ -16,7 +16,7 @@ const (
 	callTimeout = 10 * time.Second
 	minBackoff  = 5 * time.Millisecond
 	maxBackoff  = time.Second
-	// After this many failures, every second attempt asks a random node where the directory went.
+	// After this many failures, half of the attempts ask a random node where the directory went.
 	knownReplicaAttemptCount = 6
 )
 
@@ -64,7 +64,7 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 	call := directory.newLeaderCall(timeout)
 	var attempt func()
 	attempt = func() {
-		node := call.selectServiceNode()
+		node := directory.selectServiceNode()
 		serviceMethod.Call(directory.options.Endpoint, node, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
 			var failure *pb.Error
 			switch {
@@ -74,9 +74,12 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 				directory.ObserveSeed(response.Redirect)
 				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node)
 			default:
+				directory.search = serviceSearch{}
 				done(response)
 				return
 			}
+			directory.search.retry.RecordFailure(failure)
+			directory.search.failureCount++
 			if !call.scheduleRetry(failure, attempt) {
 				done(&directorypb.ServiceResponse{Error: newUnavailableError("the directory shard is unavailable: %s", failure.Message)})
 			}
@@ -85,17 +88,23 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 	attempt()
 }
 
-func (call *leaderCall) selectServiceNode() identity.NodeID {
-	directory := call.directory
-	options := &directory.options
+// serviceSearch is the state of a node's search for the service. It outlasts a call, because the
+// timeouts of two unreachable replicas take longer than one.
+type serviceSearch struct {
+	retry        routing.Retry
+	failureCount int
+}
+
+func (directory *Directory) selectServiceNode() identity.NodeID {
+	options, search := &directory.options, &directory.search
 	if directory.service != nil {
 		return options.NodeID
 	}
 	nodes := directory.catalog.nodeIDs
-	if call.attemptCount >= knownReplicaAttemptCount && call.attemptCount%2 == 1 && len(nodes) > 0 {
+	if search.failureCount >= knownReplicaAttemptCount && options.Random.IntN(2) == 0 && len(nodes) > 0 {
 		return nodes[options.Random.IntN(len(nodes))]
 	}
-	if node := call.retry.SelectNode(options.DirectoryRoutes.Find(nil), options.Liveness.IsLive); node != 0 {
+	if node := search.retry.SelectNode(options.DirectoryRoutes.Find(nil), options.Liveness.IsLive); node != 0 {
 		return node
 	}
 	return options.NodeID

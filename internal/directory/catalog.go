@@ -21,6 +21,7 @@ const (
 	kindNode
 	kindShard
 	kindSetting
+	kindCopysets
 )
 
 // recordKey identifies what a record describes.
@@ -38,6 +39,8 @@ func getRecordKey(record *directorypb.Record) recordKey {
 		return recordKey{kind: kindShard, id: record.Shard.Id}
 	case record.Setting != nil:
 		return recordKey{kind: kindSetting, name: record.Setting.Name}
+	case record.Copysets != nil:
+		return recordKey{kind: kindCopysets}
 	default:
 		return recordKey{kind: kindCluster}
 	}
@@ -51,6 +54,8 @@ func (key recordKey) getRowKey() []byte {
 		return strconv.AppendUint([]byte(rowPrefix+"shard/"), key.id, 10)
 	case kindSetting:
 		return []byte(rowPrefix + "setting/" + key.name)
+	case kindCopysets:
+		return []byte(rowPrefix + "copysets")
 	default:
 		return []byte(rowPrefix + "cluster")
 	}

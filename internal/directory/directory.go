@@ -75,6 +75,7 @@ type Directory struct {
 	seedAddresses map[identity.NodeID]string
 	watchers      map[string][]func(value []byte)
 	isDraining    bool
+	search        serviceSearch
 
 	cacheFile *cacheFile
 	reporter  *reporter

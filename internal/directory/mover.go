@@ -46,7 +46,7 @@ func (job *preSplitJob) isRunning() bool {
 }
 
 // mover runs the planner on the executor, and orders shard leaders to carry out its moves, one
-// replica at a time. It stores nothing: the next service plans from the descriptors.
+// replica at a time. It stores only the copysets: the next service plans from those and the descriptors.
 type mover struct {
 	*service
 	copysets []placement.Copyset
@@ -86,12 +86,18 @@ func (mover *mover) runTick() {
 
 func (mover *mover) makeTopology() *placement.Topology {
 	now := mover.options.Loop.GetMonotonicTime()
+	isMember := map[identity.NodeID]bool{}
+	for _, node := range slices.Concat(mover.copysets...) {
+		isMember[node] = true
+	}
 	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
 	for index, id := range mover.catalog.nodeIDs {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
+		// A node that has lost its copysets does not get another repair delay from a new service.
+		isOverdue := now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay || (len(isMember) > 0 && !isMember[id])
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil,
-			IsLeaving: !IsActive(record) || (summary == nil && now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay),
+			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
 			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
 		}
 	}
@@ -136,7 +142,7 @@ func (mover *mover) startPlan(now time.Duration) {
 		mover.options.Loop.Post(func() {
 			if job != nil && job.assignment == nil {
 				// These copysets include every node that joined before the request.
-				job.assignment = placement.NewPreSplit(mover.listMissingBoundaries(job.keys), input.Topology, plan.Copysets)
+				job.assignment = placement.NewPreSplit(job.keys, plan.Copysets)
 			} else if input.PreSplit != nil {
 				job.progress = &pb.PreSplitResponse{RemainingKeyCount: uint32(plan.RemainingKeyCount), MovingShardCount: uint32(plan.MovingShardCount)}
 			}
@@ -150,7 +156,8 @@ func (mover *mover) applyPlan(plan placement.Plan, canBalance bool) {
 		return
 	}
 	now := mover.options.Loop.GetMonotonicTime()
-	mover.isPlanning, mover.copysets, mover.nextPlanTime = false, plan.Copysets, now+idlePlanInterval
+	mover.isPlanning, mover.nextPlanTime = false, now+idlePlanInterval
+	mover.storeCopysets(plan.Copysets)
 	// A search that found nothing is not repeated before balanceDelay.
 	if !plan.NeedsBalancing || (canBalance && len(plan.Moves)+len(mover.moves) == 0) {
 		mover.balancedTime = now
@@ -259,11 +266,29 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 	return &directorypb.ServiceResponse{PreSplit: job.progress}
 }
 
-// listMissingBoundaries returns the keys at which no shard starts.
-func (mover *mover) listMissingBoundaries(keys [][]byte) [][]byte {
-	isStart := make(map[string]bool, len(mover.catalog.shardIDs))
-	for _, shardID := range mover.catalog.shardIDs {
-		isStart[string(mover.catalog.getShard(shardID).Start)] = true
+// loadCopysets continues with the copysets of the previous service.
+func (mover *mover) loadCopysets() {
+	for _, stored := range mover.catalog.records.get(recordKey{kind: kindCopysets}).GetCopysets().GetCopysets() {
+		var copyset placement.Copyset
+		for _, node := range stored.NodeIds {
+			copyset = append(copyset, identity.NodeID(node))
+		}
+		mover.copysets = append(mover.copysets, copyset)
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool { return isStart[string(key)] })
+}
+
+func (mover *mover) storeCopysets(copysets []placement.Copyset) {
+	if slices.EqualFunc(copysets, mover.copysets, slices.Equal) {
+		return
+	}
+	mover.copysets = copysets
+	list := &directorypb.CopysetList{}
+	for _, copyset := range copysets {
+		stored := &directorypb.Copyset{}
+		for _, node := range copyset {
+			stored.NodeIds = append(stored.NodeIds, uint32(node))
+		}
+		list.Copysets = append(list.Copysets, stored)
+	}
+	mover.update(func(transaction *transaction) { transaction.put(&directorypb.Record{Copysets: list}) })
 }

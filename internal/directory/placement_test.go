@@ -114,6 +114,12 @@ func TestPreSplitContinuesUnderANewDirectoryLeader(t *testing.T) {
 	require.NotSame(t, leader, cluster.getDirectoryLeader())
 	cluster.waitUntil("every shard is placed", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
 	require.Len(t, cluster.listDescriptors(), 201)
+
+	cluster.world.RunFor(20 * time.Second)
+	cluster.restartNodes(cluster.getDirectoryLeader())
+	moveCount := cluster.sumStats(getMoveCount)
+	cluster.world.RunFor(20 * time.Second)
+	require.Equal(t, moveCount, cluster.sumStats(getMoveCount), "a new leader keeps the copysets")
 }
 
 func TestSmallClusterGrowsToFiveVoters(t *testing.T) {

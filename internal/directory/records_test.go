@@ -198,3 +198,14 @@ func TestErasureWaitsForEveryDisk(t *testing.T) {
 	cluster.waitUntil("the node stops itself", 10*time.Second, func() bool { return cluster.nodes[2].failure != nil })
 	require.ErrorContains(t, cluster.nodes[2].failure, "declared destroyed")
 }
+
+func TestJoinedNodeFindsTheDirectoryPastSilentReplicas(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{})
+	registration, failure := cluster.register("token-5", 1)
+	require.Nil(t, failure)
+	registration.Seed.Route = &pb.Route{Shard: registration.Seed.Route.Shard}
+	cluster.nodes[0].process.PowerOff()
+	cluster.nodes[1].process.PowerOff()
+	cluster.createNode(nil, registration.Seed)
+	cluster.waitUntil("the new node has the records", 15*time.Second, cluster.nodes[5].Directory.IsSynced)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/placement"
 )
 
 const (
@@ -147,12 +148,16 @@ func (service *service) initialize(records []*directorypb.Record) {
 	for _, record := range records {
 		service.applyRecord(record)
 	}
+	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 {
 		// Only founders hold the directory shard at this point. Reports supply the descriptors.
 		founding := service.directory.catalog
 		if founding.getCluster() == nil {
 			service.restart(fmt.Errorf("the directory shard is empty, and node %d has lost the founding records", service.options.NodeID))
+			voters := placement.GetVoters(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard())
+			// If this founder cannot take over, the restarted service tries another.
+			_ = service.options.Store.TransferLeader(identity.DirectoryShardID, voters[service.options.Random.IntN(len(voters))])
 			return
 		}
 		transaction.put(&directorypb.Record{Cluster: founding.getCluster()})

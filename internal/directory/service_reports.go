@@ -89,6 +89,9 @@ func (service *service) makeFeed(report *directorypb.Report) *directorypb.Feed {
 	}
 	byteCount := 0
 	for record := range service.catalog.records.listFrom(report.RecordSequence + 1) {
+		if record.Copysets != nil {
+			continue
+		}
 		if feed.HasMore = len(feed.Records) == maxFeedRecordCount || byteCount > maxFeedBytes; feed.HasMore {
 			break
 		}

@@ -54,22 +54,6 @@ func updateCopysets(topology *Topology, previous []Copyset) []Copyset {
 	return builder.copysets
 }
 
-// inferCopysets recovers the copysets of an earlier planner from the shards' most common voter sets.
-func inferCopysets(topology *Topology, shards []Shard) []Copyset {
-	shardCounts := map[copysetKey]int{}
-	var candidates []Copyset
-	for _, shard := range shards {
-		voters := GetVoters(shard.Descriptor)
-		if shardCounts[voters.getKey()]++; shardCounts[voters.getKey()] == 1 {
-			candidates = append(candidates, voters)
-		}
-	}
-	slices.SortStableFunc(candidates, func(left, right Copyset) int {
-		return cmp.Compare(shardCounts[right.getKey()], shardCounts[left.getKey()])
-	})
-	return candidates[:min(len(candidates), topology.getMaxCopysetCount())]
-}
-
 // getMinCopysetCount gives a small cluster one copyset per node. With fewer, one of six nodes would be in all.
 func (topology *Topology) getMinCopysetCount() int {
 	const smallClusterSize = 10
@@ -77,7 +61,8 @@ func (topology *Topology) getMinCopysetCount() int {
 }
 
 // getMaxCopysetCount leaves slack, because dissolving a copyset moves all of its replicas.
-func (topology *Topology) getMaxCopysetCount() int { return topology.getMinCopysetCount() * 5 / 4 }
+// The loss of one zone of three dissolves none.
+func (topology *Topology) getMaxCopysetCount() int { return topology.getMinCopysetCount() * 8 / 5 }
 
 // add lists copyset, unless it is empty or already listed.
 func (builder *copysetBuilder) add(copyset Copyset) bool {

@@ -128,7 +128,7 @@ func (cluster *modelCluster) runPreSplit(shardCount int) int {
 	for index := range keys {
 		keys[index] = fmt.Appendf(nil, "%06d", index+1)
 	}
-	cluster.preSplit = NewPreSplit(keys, cluster.getTopology(), cluster.copysets)
+	cluster.preSplit = NewPreSplit(keys, cluster.copysets)
 	roundCount := cluster.settle()
 	plan, _ := cluster.runRound()
 	require.Zero(cluster.t, plan.RemainingKeyCount+plan.MovingShardCount)

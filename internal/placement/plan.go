@@ -21,7 +21,7 @@ type Input struct {
 	Topology *Topology
 	// Shards is in ID order.
 	Shards []Shard
-	// Copysets comes from the previous Plan. If it is nil, it is inferred from the shards.
+	// Copysets comes from the previous Plan. If it is nil, the first shard's voters are the first one.
 	Copysets []Copyset
 	// PreSplit is the bulk split in progress, or nil.
 	PreSplit *PreSplit
@@ -79,8 +79,8 @@ type planner struct {
 // MakePlan decides which moves start and end. In order of priority, it repairs shards, continues
 // the pre-split, returns shards to copysets, and balances the nodes.
 func MakePlan(input Input) Plan {
-	if input.Copysets == nil {
-		input.Copysets = inferCopysets(input.Topology, input.Shards)
+	if input.Copysets == nil && len(input.Shards) > 0 {
+		input.Copysets = []Copyset{GetVoters(input.Shards[0].Descriptor)}
 	}
 	planner := newPlanner(input)
 	planner.repairShards()

@@ -102,6 +102,7 @@ func TestZoneLossAndReturn(t *testing.T) {
 	}
 	setZoneLost(true)
 	cluster.requirePlaced(3)
+	t.Logf("%d steps replace about %d replicas", cluster.stepCount, 300*5/3)
 	setZoneLost(false)
 	cluster.requirePlaced(2)
 	require.Less(t, cluster.getImbalance(getBytes), 1.2)
@@ -135,13 +136,6 @@ func TestSmallClusterGainsVoters(t *testing.T) {
 			require.Len(t, shard.Descriptor.Replicas, min(nodeCount, ReplicationFactor))
 		}
 	}
-}
-
-func TestNewPlannerMovesNothing(t *testing.T) {
-	cluster := newLoadedCluster(t, 30, 600)
-	cluster.copysets = nil
-	cluster.settle()
-	require.Zero(t, cluster.stepCount)
 }
 
 func TestShardWithoutQuorumDoesNotMove(t *testing.T) {

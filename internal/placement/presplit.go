@@ -28,10 +28,9 @@ type PreSplit struct {
 	groupCount int
 }
 
-// NewPreSplit spreads the shards that begin at keys, which are sorted and distinct, over the
-// copysets whose nodes can all receive replicas.
-func NewPreSplit(keys [][]byte, topology *Topology, copysets []Copyset) *PreSplit {
-	copysets = slices.DeleteFunc(slices.Clone(copysets), func(copyset Copyset) bool { return !topology.canMove(nil, copyset) })
+// NewPreSplit spreads the shards that begin at keys, which are sorted and distinct, over
+// copysets. Equal arguments give an equal assignment, so another planner can continue it.
+func NewPreSplit(keys [][]byte, copysets []Copyset) *PreSplit {
 	preSplit := &PreSplit{keys: keys, copysets: copysets, groupCount: 1}
 	if len(copysets) > 1 {
 		preSplit.groupCount = min(len(keys)+1, len(copysets)*max(1, preferredGroupCount/len(copysets)))
@@ -41,6 +40,11 @@ func NewPreSplit(keys [][]byte, topology *Topology, copysets []Copyset) *PreSpli
 
 func (preSplit *PreSplit) getGroup(interval int) int {
 	return interval * preSplit.groupCount / (len(preSplit.keys) + 1)
+}
+
+func (preSplit *PreSplit) isWholeGroup(interval int) bool {
+	group := preSplit.getGroup(interval)
+	return preSplit.getGroup(interval-1) != group && preSplit.getGroup(interval+1) != group
 }
 
 // selectKeys returns the next split keys of a shard that spans the intervals first to last.
@@ -79,7 +83,8 @@ func (planner *planner) continuePreSplit(preSplit *PreSplit) {
 		if len(descriptor.End) > 0 {
 			last, _ = slices.BinarySearchFunc(preSplit.keys, descriptor.End, bytes.Compare)
 		}
-		if first == last && !startsAtKey {
+		// A finished shard moves only if it is a whole group.
+		if first == last && (!startsAtKey || !preSplit.isWholeGroup(first)) {
 			continue
 		}
 		target := planner.getPreSplitTarget(preSplit, shard, first)
@@ -97,14 +102,17 @@ func (planner *planner) continuePreSplit(preSplit *PreSplit) {
 	}
 }
 
-// getPreSplitTarget returns nil for a shard that stays on its nodes.
+// getPreSplitTarget returns the group's copyset, or the next one whose nodes can receive the shard.
+// It returns nil for a shard that stays on its nodes.
 func (planner *planner) getPreSplitTarget(preSplit *PreSplit, shard *plannedShard, interval int) Copyset {
-	if len(preSplit.copysets) == 0 || shard.Bytes > maxPreSplitMoveBytes {
+	if shard.Bytes > maxPreSplitMoveBytes {
 		return nil
 	}
-	target := preSplit.copysets[preSplit.getGroup(interval)%len(preSplit.copysets)]
-	if planner.hasLeavingNode(target) {
-		return nil
+	for offset := range preSplit.copysets {
+		target := preSplit.copysets[(preSplit.getGroup(interval)+offset)%len(preSplit.copysets)]
+		if planner.canMove(shard.voters, target) && !planner.hasLeavingNode(target) {
+			return target
+		}
 	}
-	return target
+	return nil
 }
