@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -60,7 +61,7 @@ func TestDataCommands(t *testing.T) {
 	cluster := localtest.StartCluster(t, local.Options{SplitKeys: [][]byte{[]byte("purge/m"), []byte("scan/1500")}})
 	for name, test := range map[string]func(*testing.T, commandRunner){
 		"put, get and delete": testSingleKeys, "preconditions": testPreconditions, "binary data": testBinaryData,
-		"tuples": testTuples, "range delete": testRangeDelete, "paged scan": testPagedScan,
+		"tuples": testTuples, "range delete": testRangeDelete, "paged scan": testPagedScan, "expiry on an idle shard": testIdleExpiry,
 		"saved forms of a batch": testSavedBatchForms, "refused writes": testRefusedWrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newCommandRunner(t, cluster)) })
@@ -128,6 +129,17 @@ func testRangeDelete(t *testing.T, runner commandRunner) {
 	require.Equal(t, []string{"purge/z=own put"}, runner.readRows("scan", "--prefix", "purge/"))
 	require.Zero(t, runner.runWithInput("y\n", "delete-range", "--start", "purge/", "--end", "purge/zz").exitCode)
 	require.Empty(t, runner.readRows("scan", "--prefix", "purge/"))
+}
+
+func testIdleExpiry(t *testing.T, runner commandRunner) {
+	runner.requireExit(exitSuccess, "put", "expiry", "value")
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "expiry", "--written-before", "1000w", "--yes")
+	require.Len(t, runner.readRows("get", "expiry"), 1)
+
+	runner.requireExit(exitSuccess, "put", "expiry", "value")
+	time.Sleep(20 * time.Millisecond)
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "expiry", "--written-before", "10ms", "--yes")
+	require.Empty(t, runner.readRows("get", "expiry"))
 }
 
 func testPagedScan(t *testing.T, runner commandRunner) {

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -71,11 +72,13 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		batch.DeleteRange(clientSpans[index])
 	}
 	cutoff := client.Timestamp(flags.cutoff)
-	if cutoff == 0 {
-		if cutoff, err = cluster.GetTimestamp(ctx, clientSpans...); err != nil {
-			return err
-		}
-		cutoff = cutoff.Add(-time.Duration(flags.writtenBefore))
+	if flags.writtenBefore != 0 {
+		cutoff, err = getAgeCutoff(ctx, cluster, time.Duration(flags.writtenBefore))
+	} else if cutoff == 0 {
+		cutoff, err = cluster.GetTimestamp(ctx, clientSpans...)
+	}
+	if err != nil {
+		return err
 	}
 	if flags.isDryRun || !flags.isConfirmed {
 		preview, err := app.previewPurge(ctx, cluster, spans, cutoff, flags)
@@ -102,6 +105,18 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		batch.AllowLargePurge()
 	}
 	return app.writeBatch(ctx, &batch)
+}
+
+// getAgeCutoff returns the timestamp that is age old. Of this machine's clock and a node's it takes
+// the earlier, so that one clock that is ahead cannot remove younger rows.
+func getAgeCutoff(ctx context.Context, cluster *client.Client, age time.Duration) (client.Timestamp, error) {
+	now := client.NewTimestamp(time.Now())
+	routes, err := cluster.GetRoutes(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// No row is older than the lowest valid timestamp.
+	return max(min(now, client.Timestamp(routes.ClockTimestamp)).Add(-age), hlc.MinValidTimestamp), nil
 }
 
 // purgePreview describes the visible rows that a range delete would remove.

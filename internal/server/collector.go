@@ -85,7 +85,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 func (server *Server) sampleNode() nodeSample {
 	node, ownID := server.node, server.identity.Load().NodeID
 	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Directory.GetErasedThrough(),
-		now: hlc.FromTime(time.Now()), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
+		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)

@@ -53,7 +53,7 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 	return callOnLoop(ctx, server, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.identity.Load()
 		response := &pb.GetRoutesResponse{NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
-			Routes: server.node.Routes.List(request.Span.GetKeySpan())}
+			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), Routes: server.node.Routes.List(request.Span.GetKeySpan())}
 		isListed := map[uint32]bool{response.NodeId: true}
 		response.Nodes = []*pb.NodeAddress{{NodeId: response.NodeId, Address: server.config.AdvertiseAddress}}
 		for _, route := range response.Routes {

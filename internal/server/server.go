@@ -61,8 +61,9 @@ type Server struct {
 	loop     *osenv.Loop
 	executor *osenv.Executor
 	network  *transport.TCP
-	// node belongs to the loop.
-	node *node.Node
+	// node and clock belong to the loop.
+	node  *node.Node
+	clock *hlc.Clock
 	// serve runs an admitted request, on the loop. A service may wrap it.
 	serve func(*pb.Request, func(*pb.Response))
 	// authorizer is nil if every caller may do everything. A service may set it.
@@ -195,17 +196,17 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 	if config.Hooks.WrapClock != nil {
 		timeSource = config.Hooks.WrapClock(timeSource)
 	}
-	clock := hlc.NewClock(timeSource, config.MaxClockOffset)
+	server.clock = hlc.NewClock(timeSource, config.MaxClockOffset)
 	server.logger = server.logger.With("node_id", stored.NodeID)
 	server.network = transport.NewTCP(transport.TCPOptions{
 		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.bootID, Address: config.AdvertiseAddress,
-		Listener: peerListener, Loop: server.loop, Clock: clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
+		Listener: peerListener, Loop: server.loop, Clock: server.clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
 	})
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory, MemoryBytes: config.MemoryBytes,
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
-		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: clock, Transport: server.network,
+		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: server.network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
 	}
