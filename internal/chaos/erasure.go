@@ -58,6 +58,10 @@ func runErasure(harness *Harness) {
 			harness.RestartNodes(leader)
 		})
 		run.eraseAfterSplitAndMove()
+		// Reading every replica at one timestamp can take longer than the history.
+		run.setHold(client.NewTimestamp(time.Now()).Add(-time.Second), verifyTimeout)
+		harness.FinishLoad()
+		run.setHold(0, 0)
 		run.eraseUnderHold()
 		run.eraseWithNodeDown()
 		run.eraseAfterDestruction()
@@ -223,15 +227,20 @@ func (run *erasureRun) eraseAfterSplitAndMove() {
 	}
 }
 
+// setHold replaces the scenario's GC hold. A zero duration releases it.
+func (run *erasureRun) setHold(timestamp client.Timestamp, duration time.Duration) {
+	_, err := pb.NewPurgesClient(run.Connection).ChangeSettings(run.Context, &pb.ChangePurgeSettingsRequest{
+		HoldId: "scenario", HoldTimestamp: uint64(timestamp), HoldSeconds: uint32(duration / time.Second),
+	})
+	run.RequireNoError(err, "set a GC hold")
+}
+
 func (run *erasureRun) eraseUnderHold() {
 	run.PrintProgress("purging under a GC hold that expires")
 	const key = "erasure/d/held"
 	before, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{})
 	run.RequireNoError(err, "read the value")
-	_, err = pb.NewPurgesClient(run.Connection).ChangeSettings(run.Context, &pb.ChangePurgeSettingsRequest{
-		HoldId: "scenario", HoldTimestamp: uint64(before.ReadTimestamp), HoldSeconds: uint32((run.deadline + 5*time.Second).Seconds()),
-	})
-	run.RequireNoError(err, "set a GC hold")
+	run.setHold(before.ReadTimestamp, run.deadline+5*time.Second)
 	result := run.purgePrefixes(key)
 	run.requireDelayed(result, key, pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD)
 	if held, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{Timestamp: before.ReadTimestamp}); !held.Found {
