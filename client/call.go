@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -172,6 +173,7 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	return client.connections[node], isLocal && !call.isForwarded
 }
 
+// handleResponse does not retain response, nor does call.done.
 func (call *call) handleResponse(response *pb.Response) {
 	hasResult := [...]bool{
 		operationWrite: response.Write != nil, operationGet: response.Get != nil,
@@ -179,8 +181,9 @@ func (call *call) handleResponse(response *pb.Response) {
 	}
 	switch {
 	case response.Error != nil:
-		call.client.updateRoutes(response.Error.Routes)
-		call.handleFailure(response.Error)
+		failure := response.Error
+		call.client.updateRoutes(failure.Routes)
+		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
 	case hasResult[call.operation]:
 		call.finish(response, nil)
 	default:

@@ -224,6 +224,38 @@ func TestScanReadsEveryPageAtOneTimestamp(t *testing.T) {
 	}
 }
 
+func TestResultsOutliveTheReceiveBuffer(t *testing.T) {
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Write != nil {
+			return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "%s", request.Write.Mutations[0].Key)}
+		} else if request.Get != nil {
+			return &pb.Response{Get: &pb.GetResponse{Row: &pb.Row{Value: request.Get.Key}}}
+		}
+		encoded, _ := proto.Marshal(&pb.ScanResponse{Rows: []*pb.Row{{Key: request.Scan.Span.Start}}})
+		return &pb.Response{Scan: &pb.ScanPage{EncodedRows: encoded, RowCount: 1, RemainingSpan: request.Scan.Span}}
+	})
+	client := cluster.dial(t, Options{})
+	var checks []func()
+	for _, key := range []string{"first", "other", "third"} {
+		span := NewPrefixSpan([]byte(key))
+		page, err := client.ScanPage(t.Context(), span, ScanOptions{BorrowsRows: true})
+		require.NoError(t, err)
+		result, err := client.Get(t.Context(), span.Start, ReadOptions{})
+		require.NoError(t, err)
+		_, putError := client.Put(t.Context(), span.Start, nil)
+		borrowed := make(chan string)
+		client.ScanPageAsync(t.Context(), span, ScanOptions{BorrowsRows: true}, func(page Page, _ error) { borrowed <- string(page.Rows[0].Key) })
+		require.Equal(t, key, <-borrowed)
+		checks = append(checks, func() {
+			require.Equal(t, []string{key, key, key, key},
+				[]string{string(page.Rows[0].Key), string(page.Remaining.Start), string(result.Row.Value), putError.Error()})
+		})
+	}
+	for _, check := range checks {
+		check()
+	}
+}
+
 func TestDialSkipsASilentEndpointAndNamesFailedOnes(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -242,7 +274,7 @@ func FuzzDecodePage(f *testing.F) {
 	f.Add(encoded)
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		page, err := decodePage(&pb.ScanPage{EncodedRows: encoded, RowCount: 2})
+		page, err := decodePage(&pb.ScanPage{EncodedRows: encoded, RowCount: 2}, nil)
 		var expected pb.ScanResponse
 		if err != nil || proto.Unmarshal(encoded, &expected) != nil {
 			return

@@ -15,8 +15,14 @@ import (
 // repeatedFieldTag precedes each element of RequestBatch.requests and ScanResponse.rows.
 const repeatedFieldTag = 1<<3 | byte(protowire.BytesType)
 
-// streamCodec sends a RequestBatch that is already encoded, and decodes a ResponseBatch whose
-// byte fields alias one new buffer.
+// receivedBatch is a ResponseBatch whose strings and byte fields alias buffer. The next message
+// overwrites both, so anything that outlives a response's handling is cloned.
+type receivedBatch struct {
+	pb.ResponseBatch
+	buffer []byte
+}
+
+// streamCodec sends a RequestBatch that is already encoded, and receives into a receivedBatch.
 type streamCodec struct{}
 
 func (streamCodec) Name() string { return "proto" }
@@ -30,16 +36,15 @@ func (streamCodec) Marshal(message any) (mem.BufferSlice, error) {
 }
 
 func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	batch, isBatch := message.(*pb.ResponseBatch)
+	batch, isBatch := message.(*receivedBatch)
 	if !isBatch {
-		return fmt.Errorf("decode response batch: message has type %T, expected *ResponseBatch", message)
+		return fmt.Errorf("decode response batch: message has type %T, expected *receivedBatch", message)
 	}
-	parts := make([][]byte, len(data))
-	for index, buffer := range data {
-		parts[index] = buffer.ReadOnlyData()
-	}
-	// Unlike make and copy, Join does not clear the memory first.
-	return batch.UnmarshalVTUnsafe(bytes.Join(parts, nil))
+	batch.buffer = slices.Grow(batch.buffer[:0], data.Len())[:data.Len()]
+	data.CopyTo(batch.buffer)
+	clear(batch.Responses)
+	batch.Responses = batch.Responses[:0]
+	return batch.UnmarshalVTUnsafe(batch.buffer)
 }
 
 // attempt is a copy of what one sending of a call needs.
@@ -73,14 +78,14 @@ func appendAttempt(buffer []byte, clientID uint64, attempt *attempt) []byte {
 	return buffer
 }
 
-// decodePage allocates one slice for the page, and nothing per row.
-func decodePage(encoded *pb.ScanPage) (Page, error) {
+// decodePage appends the rows to rows, and allocates nothing per row. They alias encoded.EncodedRows.
+func decodePage(encoded *pb.ScanPage, rows []Row) (Page, error) {
 	page := Page{ReadTimestamp: Timestamp(encoded.ReadTimestamp)}
 	if span := encoded.RemainingSpan; span != nil {
 		page.HasMore = true
-		page.Remaining = Span{Start: span.Start, End: span.End, UnboundedStart: span.UnboundedStart, UnboundedEnd: span.UnboundedEnd}
+		page.Remaining = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End), UnboundedStart: span.UnboundedStart, UnboundedEnd: span.UnboundedEnd}
 	}
-	page.Rows = make([]Row, 0, min(int(encoded.RowCount), len(encoded.EncodedRows)))
+	page.Rows = slices.Grow(rows, min(int(encoded.RowCount), len(encoded.EncodedRows)))
 	var row pb.Row
 	for data := encoded.EncodedRows; len(data) > 0; {
 		message, length := protowire.ConsumeBytes(data[1:])
@@ -96,6 +101,5 @@ func decodePage(encoded *pb.ScanPage) (Page, error) {
 		page.Rows = append(page.Rows, Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Timestamp: Timestamp(row.Timestamp)})
 		data = data[1+length:]
 	}
-	page.Remaining.Start, page.Remaining.End = slices.Clip(page.Remaining.Start), slices.Clip(page.Remaining.End)
 	return page, nil
 }

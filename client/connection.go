@@ -23,6 +23,8 @@ import (
 const (
 	// maxMessageBytes ends a RequestBatch, unless its first request is larger.
 	maxMessageBytes = 512 << 10
+	// maxRetainedBufferBytes limits the receive buffer that a connection keeps between messages.
+	maxRetainedBufferBytes = 2 << 20
 	// windowBytes is the HTTP/2 flow control window. A fixed window also turns off gRPC's pings.
 	windowBytes       = 16 << 20
 	socketBufferBytes = 256 << 10
@@ -305,8 +307,8 @@ func (connection *connection) takeAttempts(attempts []attempt) (taken []attempt,
 
 func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 	var calls []*call
+	var batch receivedBatch
 	for {
-		var batch pb.ResponseBatch
 		if err := stream.RecvMsg(&batch); err != nil {
 			return err
 		}
@@ -325,6 +327,9 @@ func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 		}
 		clear(calls)
 		calls = calls[:0]
+		if cap(batch.buffer) > maxRetainedBufferBytes {
+			batch = receivedBatch{}
+		}
 	}
 }
 

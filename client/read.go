@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"sync"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -36,10 +37,15 @@ type ScanOptions struct {
 	Limit int
 	// Reverse returns the rows in descending key order.
 	Reverse bool
+	// BorrowsRows makes ScanPageAsync pass rows that are valid only until its callback returns,
+	// which saves a copy and the garbage of each page. The blocking forms ignore it.
+	BorrowsRows bool
 }
 
-// Page is one part of a scan. Its slices share a buffer with other responses, so clone a row
-// that is kept for long.
+// rowSlices holds the *[]Row of borrowed pages.
+var rowSlices = sync.Pool{New: func() any { return new([]Row) }}
+
+// Page is one part of a scan. Its rows share one buffer, which stays in memory while any is kept.
 type Page struct {
 	Rows          []Row
 	ReadTimestamp Timestamp
@@ -76,6 +82,7 @@ func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOpti
 // ScanPage reads the first rows of span. A page ends at options.Limit, at about 1 MiB, or after a
 // second spent on many shards, so a short page can have HasMore set.
 func (client *Client) ScanPage(ctx context.Context, span Span, options ScanOptions) (Page, error) {
+	options.BorrowsRows = false
 	return waitForResult(ctx, client, func(done func(Page, error)) { client.ScanPageAsync(ctx, span, options, done) })
 }
 
@@ -97,12 +104,21 @@ func (client *Client) ScanPageAsync(ctx context.Context, span Span, options Scan
 		done(Page{}, err)
 		return
 	}
+	borrowsRows := options.BorrowsRows
 	call.done = func(response *pb.Response, err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			done(Page{}, err)
-			return
+		case borrowsRows:
+			rows := rowSlices.Get().(*[]Row)
+			page, err := decodePage(response.Scan, (*rows)[:0])
+			done(page, err)
+			*rows = page.Rows
+			rowSlices.Put(rows)
+		default:
+			response.Scan.EncodedRows = bytes.Clone(response.Scan.EncodedRows)
+			done(decodePage(response.Scan, nil))
 		}
-		done(decodePage(response.Scan))
 	}
 	call.dispatch()
 }

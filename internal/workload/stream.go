@@ -90,7 +90,7 @@ func (call *call) sendRequest(request *request, scheduledTime time.Duration) {
 	call.operation, call.scheduledTime, call.rowCount = request.operation, scheduledTime, request.rowCount
 	call.channel, call.sequence = request.channel, request.sequence
 	if request.operation == operationRead {
-		options := client.ScanOptions{Limit: pageRowCount, Reverse: true}
+		options := client.ScanOptions{Limit: pageRowCount, Reverse: true, BorrowsRows: true}
 		call.recorded = runner.recorder.beginRead(request.tenant, request.readSpan, options)
 		runner.database.StartScan(runner.callContext, request.readSpan, options, call.onScan)
 		return
