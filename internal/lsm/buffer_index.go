@@ -107,11 +107,32 @@ func (index *bufferIndex) addRecords(chunks chunkList, references []recordRefere
 	if index.needsRebuild(len(references)) {
 		index.root = index.buildTree(chunks.appendSorted(nil, references))
 	} else {
-		for _, reference := range references[index.recordCount:] {
-			index.insertRecord(reference)
+		for group := range slices.Chunk(references[index.recordCount:], prefetchDistance) {
+			index.prefetchPaths(group)
+			for _, reference := range group {
+				index.insertRecord(reference)
+			}
 		}
 	}
 	index.recordCount = len(references)
+}
+
+// prefetchPaths walks toward the leaves of several records at once, so that the cache misses of
+// their insertion overlap.
+func (index *bufferIndex) prefetchPaths(group []recordReference) {
+	index.prefetchKeys(group)
+	var path [prefetchDistance]*node
+	for member := range group {
+		path[member] = index.root
+	}
+	for path[0].children != nil {
+		for member, reference := range group {
+			prefetch.LoadValue(path[member].children)
+			position, _ := index.findKey(path[member], index.chunks.getKey(reference))
+			path[member] = path[member].children[position]
+			prefetch.LoadValue(path[member])
+		}
+	}
 }
 
 // insertRecord splits each full node on the way down, so that a parent always has room.
@@ -123,14 +144,12 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 	}
 	for current, bounds := index.root, (nodeBounds{}); ; {
 		current.maxTimestamp = max(current.maxTimestamp, entry.Timestamp)
-		prefetch.LoadValue(current.children)
 		position, head := index.findEntry(current, &entry, 0)
 		if current.children == nil {
 			current.insertRecord(position, head, reference)
 			return
 		}
 		child := current.children[position]
-		prefetch.LoadValue(child)
 		if child.count == nodeCapacity {
 			index.splitChild(current, position, bounds)
 		} else {

@@ -84,12 +84,17 @@ func openMerger(input *mergeInput) *merger {
 		isNeeded := input.mode == table.ModeBulk || source.MinTimestamp <= input.timestamp
 		if isNeeded && !tombstone.CoversVersion(merger.uniformCutoff, source.MaxTimestamp) && !input.span.IsEmpty() && source.Span.Overlaps(input.span) {
 			merger.tableCursors[index].Open(source, input.span, input.mode)
-			merger.addSource(&merger.tableCursors[index])
 		}
 	}
-	// The buffers' records were prefetched while the tables were searched.
+	if input.mode != table.ModeBulk {
+		table.SeekTogether(merger.tableCursors)
+	}
+	// Each source's first record was prefetched while the others were searched.
 	for index := range merger.bufferCursors {
 		merger.addSource(&merger.bufferCursors[index])
+	}
+	for index := range merger.tableCursors {
+		merger.addSource(&merger.tableCursors[index])
 	}
 	return merger
 }

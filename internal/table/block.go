@@ -154,6 +154,9 @@ func GetCommonPrefixLength(left, right []byte) int {
 func (current *block) prefetchSearch() {
 	prefetch.LoadSlice(current.prefix)
 	prefetch.LoadSlice(current.heads)
+	if current.children == nil {
+		prefetch.LoadSlice(current.offsets)
+	}
 }
 
 // findKey returns the index of the first record whose key is at or above key.

@@ -19,13 +19,10 @@ type blockCache struct {
 	usedBytes int64
 }
 
-// getBlock returns the block in slot, or nil.
-func getBlock(slot *atomic.Pointer[block]) *block {
-	cached := slot.Load()
-	if cached != nil && !cached.isReferenced.Load() {
-		cached.isReferenced.Store(true)
+func (current *block) markReferenced() {
+	if !current.isReferenced.Load() {
+		current.isReferenced.Store(true)
 	}
-	return cached
 }
 
 // addBlock caches loaded in slot, unless the slot is taken or the block is too large.

@@ -12,7 +12,8 @@ import (
 const (
 	bulkWindowBytes = 256 << 10
 	// prefetchBytes is how far ahead of a cursor a cached block's records are prefetched.
-	prefetchBytes = 1024
+	prefetchBytes     = 1024
+	headerAndKeyBytes = 48
 )
 
 // Mode selects how a cursor reads.
@@ -34,6 +35,24 @@ type blockRange struct {
 	startIndex, endIndex int
 }
 
+// descent is a block that a cursor is about to enter. hasStart and hasEnd say whether it may hold
+// keys before and after the span.
+type descent struct {
+	child            *block
+	hasStart, hasEnd bool
+}
+
+func (current *blockRange) makeDescent(child *block, index int) descent {
+	return descent{child, index == current.startIndex, index == current.endIndex}
+}
+
+func (current *blockRange) peekIndex(isReverse bool) int {
+	if isReverse {
+		return current.high - 1
+	}
+	return current.low
+}
+
 func (current *blockRange) takeIndex(isReverse bool) int {
 	if isReverse {
 		current.high--
@@ -43,21 +62,24 @@ func (current *blockRange) takeIndex(isReverse bool) int {
 	return current.low - 1
 }
 
-// Cursor yields a table's entries within a span. The zero value is closed.
+// Cursor yields a table's entries within a span. The zero value is closed, and yields none.
 type Cursor struct {
 	// leaf is the current data block, and path holds the index blocks above it.
 	leaf blockRange
 	mode Mode
 	// prefetchOffset is the edge of the prefetched part of leaf.data.
 	prefetchOffset int
+	// isStreaming is set after the first entry. Most cursors of a short scan yield no other.
+	isStreaming    bool
 	entry          Entry
 	hiddenCutoff   hlc.Timestamp
 	hiddenInterval keyspan.Span
 
-	path  []blockRange
-	table *Table
-	span  keyspan.Span
-	err   error
+	path    []blockRange
+	descent descent
+	table   *Table
+	span    keyspan.Span
+	err     error
 
 	reader, bulkReader blockReader
 	bulkBlock          *block
@@ -67,8 +89,47 @@ type Cursor struct {
 func (cursor *Cursor) Open(table *Table, span keyspan.Span, mode Mode) {
 	cursor.table, cursor.span, cursor.mode = table, span, mode
 	if !span.IsEmpty() {
-		cursor.enterBlock(table.root, len(span.Start) > 0, !span.IsUnbounded())
+		cursor.descent = descent{table.root, len(span.Start) > 0, !span.IsUnbounded()}
 	}
+}
+
+// SeekTogether moves cursors that were just opened down their cached blocks, level by level, so that
+// their CPU cache misses overlap. It ignores closed cursors. Calling it is optional.
+func SeekTogether(cursors []Cursor) {
+	for isDescending := true; isDescending; {
+		isDescending = false
+		for index := range cursors {
+			if child := cursors[index].descent.child; child != nil {
+				child.prefetchSearch()
+			}
+		}
+		for index := range cursors {
+			if cursor := &cursors[index]; cursor.descent.child != nil {
+				cursor.enterBlock()
+			}
+		}
+		for index := range cursors {
+			if cursor := &cursors[index]; cursor.leaf.block == nil && cursor.selectCachedChild() {
+				isDescending = true
+			}
+		}
+	}
+}
+
+func (cursor *Cursor) selectCachedChild() bool {
+	if len(cursor.path) == 0 {
+		return false
+	}
+	parent := &cursor.path[len(cursor.path)-1]
+	if parent.low >= parent.high {
+		return false
+	}
+	child := parent.children[parent.peekIndex(cursor.mode == ModeReverse)].Load()
+	if child != nil {
+		prefetch.LoadValue(child)
+		cursor.descent = parent.makeDescent(child, parent.takeIndex(cursor.mode == ModeReverse))
+	}
+	return child != nil
 }
 
 // Close drops the cursor's references, and keeps its buffers for the next Open.
@@ -76,7 +137,8 @@ func (cursor *Cursor) Close() {
 	clear(cursor.path[:cap(cursor.path)])
 	cursor.path, cursor.reader.window, cursor.bulkReader.window = cursor.path[:0], cursor.reader.window[:0], cursor.bulkReader.window[:0]
 	cursor.leaf, cursor.entry.Key, cursor.entry.Value, cursor.table, cursor.err = blockRange{}, nil, nil, nil, nil
-	cursor.hiddenCutoff, cursor.hiddenInterval, cursor.span = 0, keyspan.Span{}, keyspan.Span{}
+	cursor.hiddenCutoff, cursor.hiddenInterval, cursor.span, cursor.descent = 0, keyspan.Span{}, keyspan.Span{}, descent{}
+	cursor.isStreaming = false
 }
 
 // GetError returns the error that ended the iteration, if any.
@@ -93,9 +155,10 @@ func (cursor *Cursor) Next() *Entry {
 			}
 		}
 		offset := int(cursor.leaf.offsets[cursor.leaf.takeIndex(isReverse)])
-		if cursor.mode != ModeBulk {
+		if cursor.isStreaming {
 			cursor.prefetchRecords(offset)
 		}
+		cursor.isStreaming = cursor.mode != ModeBulk
 		entry := &cursor.entry
 		entry.DecodeRecord(cursor.leaf.data[offset:])
 		if cursor.hiddenCutoff == 0 || !tombstone.CoversVersion(cursor.hiddenCutoff, entry.Timestamp) || !cursor.isInHiddenInterval(entry.Key) {
@@ -145,36 +208,43 @@ func (cursor *Cursor) isChildHidden(parent *block, index int) bool {
 	return cursor.isInHiddenInterval(parent.getKey(index))
 }
 
-// enterBlock makes a child of the last block of path current. hasStart and hasEnd say whether it may
-// hold keys before and after the span.
-func (cursor *Cursor) enterBlock(child *block, hasStart, hasEnd bool) {
+// enterBlock completes cursor.descent, and prefetches what the next step reads.
+func (cursor *Cursor) enterBlock() {
+	child, isReverse := cursor.descent.child, cursor.mode == ModeReverse
 	entered := blockRange{block: child, high: child.getCount(), startIndex: -1, endIndex: -1}
-	if hasStart || hasEnd {
-		child.prefetchSearch()
-	}
-	if hasStart {
+	if cursor.descent.hasStart {
 		entered.low = child.findKey(cursor.span.Start)
 		entered.startIndex = entered.low
 	}
-	if hasEnd {
+	if cursor.descent.hasEnd {
 		entered.high = child.findKey(cursor.span.End)
 		entered.endIndex = entered.high
 	}
+	cursor.descent.child = nil
+	child.markReferenced()
 	if len(cursor.path) < cursor.table.height {
 		// The first child whose last key is past the span may start within it.
-		entered.high = min(entered.high+1, child.getCount())
+		if entered.high = min(entered.high+1, child.getCount()); entered.low < entered.high {
+			prefetch.LoadValue(&child.children[entered.peekIndex(isReverse)])
+		}
 		cursor.path = append(cursor.path, entered)
 		return
 	}
-	cursor.leaf, cursor.prefetchOffset = entered, int(child.offsets[entered.low])
-	if cursor.mode == ModeReverse {
-		cursor.prefetchOffset = int(child.offsets[entered.high])
+	if cursor.leaf = entered; entered.low < entered.high {
+		offset := int(child.offsets[entered.peekIndex(isReverse)])
+		prefetch.LoadSlice(child.data[offset:min(offset+headerAndKeyBytes, len(child.data))])
+		if cursor.prefetchOffset = offset; isReverse {
+			cursor.prefetchOffset = int(child.offsets[entered.high])
+		}
 	}
 }
 
 // enterNextBlock takes one step through the tree. It returns false at the end.
 func (cursor *Cursor) enterNextBlock() bool {
-	for len(cursor.path) > 0 {
+	for cursor.descent.child == nil {
+		if len(cursor.path) == 0 {
+			return false
+		}
 		parent := &cursor.path[len(cursor.path)-1]
 		if parent.low >= parent.high {
 			cursor.path = cursor.path[:len(cursor.path)-1]
@@ -185,21 +255,23 @@ func (cursor *Cursor) enterNextBlock() bool {
 			continue
 		}
 		// Bulk reads go to the file, so that they find its corruption while the cache still hides it.
-		var child *block
-		if cursor.mode != ModeBulk {
-			child = getBlock(&parent.children[index])
-		}
-		if child == nil {
+		child := parent.children[index].Load()
+		if child == nil || cursor.mode == ModeBulk {
 			if child, cursor.err = cursor.readChild(parent.block, index); cursor.err != nil {
 				cursor.path = cursor.path[:0]
+				return false
 			}
 		}
-		if child != nil {
-			cursor.enterBlock(child, index == parent.startIndex, index == parent.endIndex)
-			return true
+		cursor.descent = parent.makeDescent(child, index)
+		if cursor.isStreaming && parent.low < parent.high {
+			prefetch.LoadValue(parent.children[parent.peekIndex(cursor.mode == ModeReverse)].Load())
 		}
 	}
-	return false
+	if cursor.mode != ModeBulk {
+		cursor.descent.child.prefetchSearch()
+	}
+	cursor.enterBlock()
+	return true
 }
 
 // readChild returns nil if the child's filter excludes the key of a get.
