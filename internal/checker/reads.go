@@ -126,7 +126,8 @@ func (checker *Checker) checkKey(read *Read, key string, history *keyHistory, ro
 	newest.knownTime = min(newest.knownTime, read.EndTime)
 	if read.Timestamp >= newest.hiddenTimestamp {
 		newest.hiddenKnownTime = min(newest.hiddenKnownTime, read.EndTime)
-	} else if row != nil || len(history.uncertain)+len(checker.uncertainRangeDeletes) == 0 {
+	} else if row != nil && !read.isPrecondition || row == nil && len(history.uncertain)+len(checker.uncertainRangeDeletes) == 0 {
+		// A precondition names no value, so it does not say which of two tied puts won.
 		newest.isObserved = true
 	}
 }

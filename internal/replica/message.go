@@ -46,6 +46,8 @@ const (
 	// KindApplied has the Index and LogTerm of the sender's last applied entry. Nonce is the
 	// generation of its descriptor.
 	KindApplied
+	// KindErased says that the replica in From has left its shard and was erased.
+	KindErased
 	kindLimit
 )
 

@@ -154,7 +154,7 @@ func (replica *Replica) HandleMessage(message *Message) {
 		return
 	}
 	if replica.hasLeft(message.From) {
-		if message.Kind != KindMissing {
+		if message.Kind != KindMissing && message.Kind != KindErased {
 			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
 		}
 		return
@@ -193,6 +193,8 @@ func (replica *Replica) HandleMessage(message *Message) {
 		replica.startRecoveryElection(message.Term, message.hasFlag(flagForced))
 	case KindApplied:
 		replica.handleApplied(message)
+	case KindErased:
+		replica.handleErased(message)
 	case KindMissing:
 		replica.handleMissing(message)
 	}

@@ -55,10 +55,21 @@ func (replica *Replica) handleProbeReply(message *Message) {
 	}
 }
 
+// handleErased stops waiting for an outgoing voter that no longer exists. Its erasure proves that
+// the joint configuration has ended, even if no other replica remembers that commit.
+func (replica *Replica) handleErased(message *Message) {
+	if peer := replica.state.Descriptor.FindReplica(message.From.GetNode()); peer.GetReplicaID() == message.From && peer.Role == roleOutgoing {
+		replica.erasedVoter = message.From
+	}
+	if message.From == replica.leaderID {
+		replica.forgetLeader()
+	}
+}
+
 // hasEveryVoter reports whether isMember holds for this replica's every fellow voter.
 func (replica *Replica) hasEveryVoter(isMember func(identity.ReplicaID) bool) bool {
 	for _, peer := range replica.state.Descriptor.Replicas {
-		if peer.IsVoter() && !isMember(peer.GetReplicaID()) {
+		if peer.IsVoter() && peer.GetReplicaID() != replica.erasedVoter && !isMember(peer.GetReplicaID()) {
 			return false
 		}
 	}

@@ -100,6 +100,9 @@ func (cluster *cluster) injectFault(target *machine) {
 		return
 	}
 	fault, duration := drawElement(cluster.random, cluster.faults...), drawDuration(cluster.random, 5*time.Millisecond, 1500*time.Millisecond)
+	if cluster.random.IntN(10) == 0 {
+		duration = cluster.loadDuration
+	}
 	cluster.printEvent("FAULT %s on node %d for %v", fault, target.id, duration)
 	cluster.counts["fault: "+string(fault)]++
 	cluster.delayEnd = max(cluster.delayEnd, cluster.getTime()+duration)

@@ -47,7 +47,7 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 		loadDuration: drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
 		faults:       faults,
 		actions:      drawSubset(random, allActions),
-		machineCount: drawElement(random, 5, 5, 6, 7),
+		machineCount: drawElement(random, 5, 5, 5, 6, 6, 7, 8),
 		shardCount:   drawElement(random, 1, 2, 2, 3),
 		keyCount:     drawElement(random, 6, 16, 40),
 		budgets: store.Budgets{

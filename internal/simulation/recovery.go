@@ -152,6 +152,9 @@ func (cluster *cluster) describeReplicas() string {
 				fmt.Fprintf(&text, "shard %d on node %d: generation %d %s, leader %d, term %d, verified %t, intact %t, indexes %d/%d/%d\n",
 					shard.descriptor.Id, id, info.Descriptor.Generation, describeMembers(info.Descriptor), info.Leader, info.Term,
 					info.IsVerified, info.IsIntact, info.AppliedIndex, info.CommitIndex, info.LastIndex)
+				for _, follower := range info.Followers {
+					fmt.Fprintf(&text, "  follower %d: live %t, verified %t, match %d\n", follower.ID.GetNode(), follower.IsLive, follower.IsVerified, follower.MatchIndex)
+				}
 			}
 		}
 	}

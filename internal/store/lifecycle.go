@@ -175,9 +175,14 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeShard(local)
 	}
-	if message.Kind != replica.KindMissing && message.Kind != replica.KindRemoved && !store.engine.IsRemoved(message.Shard, message.To) {
-		store.host.SendMessage(&replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From})
+	if message.Kind == replica.KindMissing || message.Kind == replica.KindRemoved || message.Kind == replica.KindErased {
+		return
 	}
+	reply := &replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From}
+	if store.engine.IsRemoved(message.Shard, message.To) {
+		reply.Kind = replica.KindErased
+	}
+	store.host.SendMessage(reply)
 }
 
 func (store *Store) handlePeerEvent(node identity.NodeID, event liveness.Event) {

@@ -131,6 +131,7 @@ func (store *Store) truncateLog() {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch {
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
+		case logBytes <= 4*limit && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
 			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
@@ -186,4 +187,3 @@ func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction)
 		store.startCompactions()
 	})
 }
-

@@ -19,6 +19,8 @@ const (
 	snapshotChunkTimeout    = 10 * time.Second
 	// snapshotRetryDelay separates the attempts for one follower.
 	snapshotRetryDelay = 200 * time.Millisecond
+	// snapshotCatchUpTime is how long the log is kept for a follower that has installed a snapshot.
+	snapshotCatchUpTime = time.Second
 )
 
 var snapshotMethod = rpc.NewMethod[storepb.SnapshotChunk, storepb.SnapshotReply](128).AsBulk()
@@ -54,6 +56,13 @@ func (store *Store) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
 	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed()
 	return isResponsible && store.options.Liveness.IsLive(node) &&
 		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
+}
+
+// isLogNeededBySnapshot reports whether a follower is about to need the entries after a snapshot.
+// Without them it would need another one, possibly for ever.
+func (store *Store) isLogNeededBySnapshot(leader *replica.Replica) bool {
+	return store.options.Loop.GetMonotonicTime() < store.shardsByID[leader.GetShardID()].catchUpDeadline ||
+		slices.ContainsFunc(store.outgoing.transfers, func(transfer *outgoingSnapshot) bool { return transfer.leader == leader && transfer.reader != nil })
 }
 
 // startSnapshots starts the queued transfers whose checkpoint has the current descriptor.
@@ -124,6 +133,10 @@ func (store *Store) finishSnapshot(transfer *outgoingSnapshot, err error) {
 		store.options.Logger.Debug("snapshot failed", "shard", transfer.leader.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
 	}
 	transfer.reader.Close()
+	transfer.reader = nil
+	if local := store.shardsByID[transfer.leader.GetShardID()]; local != nil && err == nil {
+		local.catchUpDeadline = store.options.Loop.GetMonotonicTime() + snapshotCatchUpTime
+	}
 	store.outgoing.runningCount--
 	store.retireSnapshot(transfer, err == nil)
 	store.startSnapshots()

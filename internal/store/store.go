@@ -100,7 +100,9 @@ type localShard struct {
 
 	load                          loadSamples
 	needsCompaction, isCompacting bool
-	nextGCTime                    time.Duration
+	// catchUpDeadline is how long the log is kept after the last snapshot that the replica sent.
+	catchUpDeadline time.Duration
+	nextGCTime      time.Duration
 }
 
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
