@@ -194,9 +194,13 @@ func (monitor *Monitor) getActiveTime() time.Duration {
 	return min(monitor.options.Loop.GetMonotonicTime(), monitor.nextTickTime) - monitor.stats.PausedTime
 }
 
+// scheduleTick aligns ticks with the wall clock, so that the peers' heartbeats arrive together and
+// share a few wake-ups. Nothing else depends on the alignment.
 func (monitor *Monitor) scheduleTick() {
-	monitor.nextTickTime = monitor.options.Loop.GetMonotonicTime() + HeartbeatInterval
-	monitor.options.Loop.Schedule(HeartbeatInterval, monitor.runTick)
+	wallTime := monitor.options.Loop.GetWallTime()
+	delay := wallTime.Add(HeartbeatInterval).Round(HeartbeatInterval).Sub(wallTime)
+	monitor.nextTickTime = monitor.options.Loop.GetMonotonicTime() + delay
+	monitor.options.Loop.Schedule(delay, monitor.runTick)
 }
 
 func (monitor *Monitor) runTick() {
@@ -219,9 +223,10 @@ func (monitor *Monitor) runTick() {
 	monitor.sendHeartbeats()
 }
 
-// isResponsive allows confirmedAt one more interval, for which the peer may hold a confirmation.
+// isResponsive rounds each timeout to the nearest tick. It allows confirmedAt one more interval,
+// for which the peer may hold a confirmation.
 func (monitor *Monitor) isResponsive(state *peer) bool {
-	now := monitor.getActiveTime()
+	now := monitor.getActiveTime() + HeartbeatInterval/2
 	return now-state.heardAt < Timeout && now-state.confirmedAt < Timeout+HeartbeatInterval
 }
 

@@ -39,14 +39,14 @@ func startNode(world *simenv.World, id identity.NodeID, watchedCount int) *testN
 	return node
 }
 
-// runSeeds passes nodes indexed by ID. They start at different times, so their ticks differ.
+// runSeeds passes nodes indexed by ID. With an odd seed their clocks, and so their ticks, differ.
 func runSeeds(t *testing.T, nodeCount int, check func(t *testing.T, world *simenv.World, nodes []*testNode)) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			world, nodes := simenv.NewWorld(seed), make([]*testNode, nodeCount+1)
 			for id := 1; id <= nodeCount; id++ {
 				nodes[id] = startNode(world, identity.NodeID(id), nodeCount)
-				world.RunFor(time.Duration(world.GetRandom().Int64N(int64(HeartbeatInterval))))
+				nodes[id].process.SetClockOffset(time.Duration(seed % 2 * world.GetRandom().Uint64N(uint64(HeartbeatInterval))))
 			}
 			world.RunFor(time.Second)
 			for _, node := range nodes[1:] {
@@ -138,13 +138,13 @@ func TestRestrictionsReachPeers(t *testing.T) {
 			RestrictionClockOffset: func(scale time.Duration) { nodes[1].process.SetClockOffset(scale * 2 * maxOffset) },
 		} {
 			setFault(1)
-			world.RunFor(HeartbeatInterval + 5*time.Millisecond)
+			world.RunFor(3*HeartbeatInterval/2 + 5*time.Millisecond)
 			for _, node := range nodes[1:] {
 				require.Equal(t, expected, node.GetRestrictions(1))
 				require.True(t, node.IsLive(1) && !node.CanLead(1) && node.CanLead(2))
 			}
 			setFault(0)
-			world.RunFor(HeartbeatInterval + 5*time.Millisecond)
+			world.RunFor(3*HeartbeatInterval/2 + 5*time.Millisecond)
 			for _, node := range nodes[1:] {
 				require.Equal(t, []peerEvent{{1, EventEligibility}, {1, EventEligibility}}, node.events)
 				node.events = nil
@@ -155,8 +155,9 @@ func TestRestrictionsReachPeers(t *testing.T) {
 
 func TestWrongClocksFollowTheMedian(t *testing.T) {
 	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
-		nodes[1].process.SetClockOffset(time.Hour)
-		nodes[2].process.SetClockOffset(time.Hour)
+		for id, offset := range []time.Duration{time.Hour, time.Hour, 0, 0, 0} {
+			nodes[id+1].process.SetClockOffset(offset)
+		}
 		world.RunFor(time.Second)
 		world.Partition([]identity.NodeID{1}, []identity.NodeID{2, 3, 4, 5})
 		world.RunFor(2 * time.Second)

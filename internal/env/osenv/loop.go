@@ -159,7 +159,7 @@ func (loop *Loop) waitForWork() {
 func (loop *Loop) prepareWait() bool {
 	deadline, hasTimer := loop.timers.GetNextDeadline()
 	if !hasTimer {
-		deadline = loop.cycleStartTime + time.Hour
+		deadline = loop.cycleStartTime.Truncate(time.Hour) + 2*time.Hour
 	} else if deadline <= loop.GetMonotonicTime() {
 		return false
 	}

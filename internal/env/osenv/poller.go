@@ -65,6 +65,8 @@ type poller struct {
 	// file is a duplicate of descriptor that the runtime polls, or nil while the loop is paced.
 	file    atomic.Pointer[os.File]
 	rawFile syscall.RawConn
+	// deadline is the last one that the loop set on file, or zero once it has expired.
+	deadline time.Time
 	// tryCollect is bound once, to avoid an allocation in each cycle.
 	tryCollect func(uintptr) bool
 }
@@ -116,20 +118,28 @@ func (poller *poller) attachToRuntime() error {
 // detachFromRuntime keeps packets from waking a thread.
 func (poller *poller) detachFromRuntime() {
 	if file := poller.file.Swap(nil); file != nil {
+		poller.deadline = time.Time{}
 		_ = file.Close()
 	}
 }
 
+// setDeadline skips an unchanged deadline, because setting one may wake a thread of the runtime.
 func (poller *poller) setDeadline(deadline time.Time) {
-	_ = poller.file.Load().SetReadDeadline(deadline) // Fails only for a nil or closed file, on which nothing waits.
+	if !deadline.Equal(poller.deadline) {
+		poller.deadline = deadline
+		_ = poller.file.Load().SetReadDeadline(deadline) // attachToRuntime has shown that this works.
+	}
 }
 
 // wake ends the wait that follows the last setDeadline. It is safe for concurrent use.
-func (poller *poller) wake() { poller.setDeadline(time.Unix(1, 0)) }
+func (poller *poller) wake() {
+	_ = poller.file.Load().SetReadDeadline(time.Unix(1, 0)) // Fails only for a nil or closed file, on which nothing waits.
+}
 
 // waitForEvents collects events once there are any, or after the deadline or wake.
 func (poller *poller) waitForEvents() {
 	if poller.rawFile.Read(poller.tryCollect) != nil {
+		poller.deadline = time.Time{}
 		poller.collectEvents()
 	}
 }
