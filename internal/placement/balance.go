@@ -13,6 +13,8 @@ const (
 	highLoadThreshold = 0.10
 	lowLoadThreshold  = 0.20
 	balanceMargin     = 0.03
+	// minMovedShardLoad is a fraction of the mean shard's load.
+	minMovedShardLoad = 0.5
 	// maxSearchCount bounds the time of one plan.
 	maxSearchCount = 256
 )
@@ -76,15 +78,22 @@ func (planner *planner) sumLoads(copyset Copyset) (sum loadVector) {
 	return sum
 }
 
-// getDeviation is above 1 for a node outside the thresholds. isHigh tells on which side.
-func (planner *planner) getDeviation(node identity.NodeID) (deviation float64, isHigh bool) {
+// deviation is a node's greatest distance from the mean.
+type deviation struct {
+	// ratio is above 1 for a node outside the thresholds.
+	ratio     float64
+	dimension int
+	isHigh    bool
+}
+
+func (planner *planner) getDeviation(node identity.NodeID) (greatest deviation) {
 	for dimension, load := range planner.getLoad(node) {
 		excess := load - planner.meanLoad[dimension]
-		if current := max(excess/highLoadThreshold, -excess/lowLoadThreshold); current > deviation {
-			deviation, isHigh = current, excess > 0
+		if ratio := max(excess/highLoadThreshold, -excess/lowLoadThreshold); ratio > greatest.ratio {
+			greatest = deviation{ratio: ratio, dimension: dimension, isHigh: excess > 0}
 		}
 	}
-	return deviation, isHigh
+	return greatest
 }
 
 // findOutliers returns the nodes outside the thresholds, the furthest first.
@@ -92,9 +101,9 @@ func (planner *planner) findOutliers() []identity.NodeID {
 	var outliers []identity.NodeID
 	deviations := map[identity.NodeID]float64{}
 	for _, node := range planner.nodes {
-		if deviation, _ := planner.getDeviation(node.ID); deviation > 1 && node.IsLive && !node.IsLeaving {
+		if ratio := planner.getDeviation(node.ID).ratio; ratio > 1 && node.IsLive && !node.IsLeaving {
 			outliers = append(outliers, node.ID)
-			deviations[node.ID] = deviation
+			deviations[node.ID] = ratio
 		}
 	}
 	slices.SortStableFunc(outliers, func(left, right identity.NodeID) int {
@@ -116,11 +125,11 @@ func (planner *planner) balanceNodes(outliers []identity.NodeID) {
 	for searchCount := 0; searchCount < maxSearchCount && len(outliers) > 0; searchCount++ {
 		node := outliers[0]
 		outliers = outliers[1:]
-		deviation, isHigh := planner.getDeviation(node)
-		if deviation <= 1 {
+		deviation := planner.getDeviation(node)
+		if deviation.ratio <= 1 {
 			continue
 		}
-		if best := planner.findBestMove(node, isHigh, residents); best.shard != nil {
+		if best := planner.findBestMove(node, deviation, residents); best.shard != nil {
 			planner.startMove(best.shard, best.target)
 			outliers = append(outliers, node)
 		}
@@ -134,8 +143,10 @@ type candidateMove struct {
 	gain float64
 }
 
-// findBestMove searches the moves that take a replica from node if isHigh, or else bring it one.
-func (planner *planner) findBestMove(node identity.NodeID, isHigh bool, residents [][]*plannedShard) (best candidateMove) {
+// findBestMove searches the moves that take a replica from a node above the mean, or bring one to a
+// node below it. It ignores shards that are too small to reduce the deviation.
+func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (best candidateMove) {
+	meanShardLoad := planner.meanLoad[deviation.dimension] * float64(planner.memberCount) / float64(ReplicationFactor*len(planner.shards))
 	copysets := planner.plan.Copysets
 	var ownLoads []loadVector
 	for _, ownIndex := range planner.memberships[node] {
@@ -150,14 +161,14 @@ func (planner *planner) findBestMove(node identity.NodeID, isHigh bool, resident
 			difference := ownLoads[position]
 			difference.add(otherLoad, -1)
 			sourceIndex, target, sign := ownIndex, other, 1.0
-			if !isHigh {
+			if !deviation.isHigh {
 				sourceIndex, target, sign = otherIndex, copysets[ownIndex], -1.0
 			}
 			replicaCount := float64(target.countMissing(copysets[sourceIndex]))
 			for _, shard := range residents[sourceIndex] {
 				gain := sign*shard.load.dot(difference)/replicaCount - shard.load.dot(shard.load) -
 					shard.load.dot(loadVector{balanceMargin, balanceMargin, balanceMargin})
-				if gain > best.gain && !shard.isBusy && planner.canStartMove(shard, target) {
+				if gain > best.gain && shard.load[deviation.dimension] >= minMovedShardLoad*meanShardLoad && !shard.isBusy && planner.canStartMove(shard, target) {
 					best = candidateMove{shard: shard, target: target, gain: gain}
 				}
 			}
