@@ -29,9 +29,13 @@ request ID, but the caller's later requests evict that result; the claim now der
 
 ## Limits
 
-Counting the rows of every purge would turn a constant-time delete into a scan. The check stops at the first of three
-bounds that is within the limit: shard count times split size (no messages; up to 6 shards by default), stored sizes (one
-round trip), and the covered rows. The cutoff is fixed before any of them, so that measuring cannot widen what is removed.
+Counting the rows of every purge would turn a constant-time delete into a scan. The check first asks each shard's leader
+for an upper bound of its size, which for a purge of one shard is a call within the node. It counts the covered rows only
+if the sum exceeds the limit. The cutoff is fixed first, so that measuring cannot widen what is removed.
+
+My first bounds were the split size and the tables' size on disk. Both are compressed sizes, so neither bounds the bytes
+removed: a test's purge of 1,206 repetitive bytes passed a limit of 1,000 whenever a flush had shrunk them to 219. The
+bound is now the tables' uncompressed size.
 
 ## The deadline includes the report
 

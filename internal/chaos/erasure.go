@@ -238,7 +238,8 @@ func (run *erasureRun) setHold(timestamp client.Timestamp, duration time.Duratio
 func (run *erasureRun) eraseUnderHold() {
 	run.PrintProgress("purging under a GC hold that expires")
 	const key = "erasure/d/held"
-	before, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{})
+	// The latest timestamp of an idle shard is as old as the previous hold, so it is not used.
+	before, err := run.Client.Get(run.Context, []byte(key), client.ReadOptions{Timestamp: client.NewTimestamp(time.Now())})
 	run.RequireNoError(err, "read the value")
 	run.setHold(before.ReadTimestamp, run.deadline+5*time.Second)
 	result := run.purgePrefixes(key)

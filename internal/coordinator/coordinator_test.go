@@ -155,6 +155,6 @@ func TestPurgeAndScanOfManyShards(t *testing.T) {
 	entry := cluster.nodes[0]
 	cluster.requireSuccess(entry, newPuts(keys...))
 	require.Len(t, cluster.scanTimestamps(entry), shardCount)
-	cluster.requireSuccess(entry, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: []byte(keys[1]), UnboundedEnd: true}}}})
+	cluster.requireSuccess(entry, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: []byte(keys[1]), UnboundedEnd: true}}, Purge: &pb.PurgeOptions{AllowLarge: true}}})
 	require.Len(t, cluster.scanTimestamps(entry), 1)
 }

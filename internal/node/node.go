@@ -103,7 +103,7 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, node.Close())
 	}
 	node.Purges = purge.New(purge.Options{
-		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline, SplitBytes: config.Tuning.SplitBytes,
+		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
 		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Logger: config.Logger,
 	})

@@ -73,8 +73,8 @@ func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutof
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
-// many bytes. It tries three bounds of increasing cost, and stops at the first that is within the
-// limit: the split size of each shard, the stored size of each shard, and the covered rows.
+// many bytes. It asks the shards' leaders for their uncompressed sizes, and counts the covered rows
+// only if those exceed the limit.
 func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
 	settings := service.settings
 	refuse := func(format string, arguments ...any) {
@@ -89,16 +89,14 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", service.options.NodeID))
 		return
-	case uint64(len(parts)) <= settings.MaxBytes/service.options.SplitBytes:
-		done(nil)
-		return
 	}
-	service.stats.MeasuredCount++
-	service.measureParts(parts, cutoff, 0, func(storedBytes uint64, failure *pb.Error) {
+	// The early timestamp makes no replica wait.
+	service.measureParts(parts, hlc.MinValidTimestamp, 0, func(storedBytes uint64, failure *pb.Error) {
 		if failure != nil || storedBytes <= settings.MaxBytes {
 			done(failure)
 			return
 		}
+		service.stats.MeasuredCount++
 		service.measureParts(parts, cutoff, settings.MaxBytes, func(coveredBytes uint64, failure *pb.Error) {
 			if coveredBytes > settings.MaxBytes {
 				refuse("the purge removes at least %d bytes, above the limit of %d (%s); %s", coveredBytes, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
@@ -178,8 +176,7 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			return
 		}
 		if request.LimitBytes == 0 {
-			stats := machine.GetTree().GetStats()
-			respond(&purgepb.MeasureResponse{ByteCount: uint64(stats.TableBytes + stats.BufferBytes)})
+			respond(&purgepb.MeasureResponse{ByteCount: machine.GetTree().GetMaxRawBytes()})
 			return
 		}
 		options.Executor.Submit(env.TaskBackground, func() {

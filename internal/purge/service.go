@@ -5,7 +5,6 @@
 package purge
 
 import (
-	"cmp"
 	"log/slog"
 	"time"
 
@@ -24,9 +23,8 @@ import (
 // Options configures a Service.
 type Options struct {
 	NodeID identity.NodeID
-	// History and ErasureDeadline are those of the store, and SplitBytes that of the directory.
+	// History and ErasureDeadline are those of the store.
 	History, ErasureDeadline time.Duration
-	SplitBytes               uint64
 
 	Loop        env.Loop
 	Executor    env.Executor
@@ -60,7 +58,6 @@ type Service struct {
 
 // New returns a service that observes options.Store. It is called before the loop runs.
 func New(options Options) *Service {
-	options.SplitBytes = cmp.Or(options.SplitBytes, directory.DefaultSplitBytes)
 	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{})}
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	measureMethod.Handle(options.Endpoint, service.handleMeasure)

@@ -270,3 +270,14 @@ func TestFailedReadInADeletedRangeIsAnError(t *testing.T) {
 		}
 	}
 }
+
+// The purge size limit relies on this bound, whatever is flushed and however well it compresses.
+func TestMaxRawBytesBoundsTheRows(t *testing.T) {
+	log, node := generateBacklog(10, 100), newTestNode(t, 0)
+	node.applyLog(firstShardID, log.entries, false)
+	machine := node.machines[firstShardID]
+	for range 2 {
+		require.GreaterOrEqual(t, machine.GetTree().GetMaxRawBytes(), uint64(1000*(len(makeRowKey(0))+200)))
+		node.writeCheckpoint(firstShardID)
+	}
+}
