@@ -1,0 +1,3 @@
+module github.com/wilvane/tidemark/experiments/latency-floor
+
+go 1.26.8
