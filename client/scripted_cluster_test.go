@@ -40,7 +40,7 @@ type scriptedNode struct {
 	id      uint32
 }
 
-func startScriptedCluster(t testing.TB, script func(node uint32, request *pb.Request) *pb.Response) *scriptedCluster {
+func startScriptedCluster(t *testing.T, script func(node uint32, request *pb.Request) *pb.Response) *scriptedCluster {
 	t.Helper()
 	cluster := &scriptedCluster{servers: map[uint32]*grpc.Server{}, leader: 1, term: 1, script: script}
 	for id := uint32(1); id <= 3; id++ {
@@ -56,7 +56,7 @@ func startScriptedCluster(t testing.TB, script func(node uint32, request *pb.Req
 	return cluster
 }
 
-func (cluster *scriptedCluster) dial(t testing.TB, options Options) *Client {
+func (cluster *scriptedCluster) dial(t *testing.T, options Options) *Client {
 	t.Helper()
 	options.Endpoints = append(options.Endpoints, cluster.addresses[2].Address)
 	client, err := Dial(t.Context(), options)
