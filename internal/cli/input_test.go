@@ -3,6 +3,7 @@ package cli
 import (
 	"net"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -158,4 +159,16 @@ func TestBadConfigurationIsNamed(t *testing.T) {
 	}
 	t.Setenv("TIDEMARK_HISTORY", "soon")
 	require.Contains(t, runner.requireExit(exitInvalidInput, "start").stderr, "environment variable TIDEMARK_HISTORY")
+}
+
+func TestQuotedBinaryDataParsesBack(t *testing.T) {
+	var data []byte
+	for value := range 256 {
+		data = append(data, byte(value))
+	}
+	quoted := quoteBinary(data)
+	require.Regexp(t, `^[ -~]+$`, quoted)
+	actual, err := strconv.Unquote(quoted)
+	require.NoError(t, err)
+	require.Equal(t, string(data), actual)
 }

@@ -84,12 +84,37 @@ func (app *app) formatData(data []byte) string {
 	if app.isHex {
 		return hex.EncodeToString(data)
 	}
+	if !utf8.Valid(data) {
+		return quoteBinary(data)
+	}
 	text := string(data)
-	if text == "" || text[0] == '"' || !utf8.Valid(data) ||
-		strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+	if text == "" || text[0] == '"' || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
 		return strconv.Quote(text)
 	}
 	return text
+}
+
+// byteEscapes holds each byte's form within a quoted string.
+var byteEscapes = func() (escapes [256]struct {
+	text   [4]byte
+	length int
+}) {
+	for value := range escapes {
+		quoted := strconv.Quote(string([]byte{byte(value)}))
+		escapes[value].length = copy(escapes[value].text[:], quoted[1:len(quoted)-1])
+	}
+	return escapes
+}()
+
+// quoteBinary quotes data byte by byte, which is several times faster than strconv.Quote.
+func quoteBinary(data []byte) string {
+	quoted, length := make([]byte, 4*len(data)+2), 1
+	for _, value := range data {
+		*(*[4]byte)(quoted[length:]) = byteEscapes[value].text
+		length += byteEscapes[value].length
+	}
+	quoted[0], quoted[length] = '"', '"'
+	return string(quoted[:length+1])
 }
 
 // encodeData formats a key or value for JSON. A JSON string cannot hold invalid UTF-8, so for
@@ -101,7 +126,7 @@ func (app *app) encodeData(data []byte) (text, exactHex string) {
 	case utf8.Valid(data):
 		return string(data), ""
 	}
-	return strconv.Quote(string(data)), hex.EncodeToString(data)
+	return quoteBinary(data), hex.EncodeToString(data)
 }
 
 // formatSpan formats a span for a terminal.

@@ -4,7 +4,9 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
-	"text/tabwriter"
+	"runtime/debug"
+	"strconv"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -85,6 +87,8 @@ func newScanCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			// The live heap is one page of rows. At the default setting, collecting it takes half of the time.
+			defer debug.SetGCPercent(debug.SetGCPercent(1000))
 			options.Timestamp, options.ReplicaNodeID = client.Timestamp(read.timestamp), read.replicaNodeID
 			scanner, printer := cluster.Scan(command.Context(), toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
 			for row, err := range scanner.All() {
@@ -119,9 +123,11 @@ type rowPrinter struct {
 	app          *app
 	hasTupleKeys bool
 	output       *bufio.Writer
-	table        *tabwriter.Writer
-	encoder      *json.Encoder
-	rowCount     int
+	// lines wait until enough of them have arrived to choose the width of the key column.
+	lines     []tableLine
+	lineBytes int
+	encoder   *json.Encoder
+	rowCount  int
 }
 
 func newRowPrinter(app *app, hasTupleKeys bool) *rowPrinter {
@@ -131,7 +137,7 @@ func newRowPrinter(app *app, hasTupleKeys bool) *rowPrinter {
 	if app.isJSON() {
 		fmt.Fprint(output, "{\"rows\": [\n")
 	}
-	return &rowPrinter{app: app, hasTupleKeys: hasTupleKeys, output: output, table: newTableWriter(output), encoder: encoder}
+	return &rowPrinter{app: app, hasTupleKeys: hasTupleKeys, output: output, encoder: encoder}
 }
 
 func (printer *rowPrinter) print(row client.Row) error {
@@ -149,15 +155,31 @@ func (printer *rowPrinter) print(row client.Row) error {
 		return printer.encoder.Encode(&record)
 	}
 	if printer.rowCount == 1 {
-		printRow(printer.table, "KEY", "TIMESTAMP", "VALUE")
+		printer.lines = append(printer.lines, tableLine{"KEY", "TIMESTAMP", "VALUE"})
 	}
-	// The value is in the last column, which is not padded, so one long value widens no other row.
-	_, err := fmt.Fprintf(printer.table, "%s\t%d\t%s\n", app.formatKey(row.Key, printer.hasTupleKeys), row.Timestamp, app.formatData(row.Value))
-	const alignedRowCount, largeValueBytes = 1000, 64 << 10
-	if err == nil && (printer.rowCount%alignedRowCount == 0 || len(row.Value) > largeValueBytes) {
-		err = printer.table.Flush()
+	line := tableLine{app.formatKey(row.Key, printer.hasTupleKeys), strconv.FormatUint(uint64(row.Timestamp), 10), app.formatData(row.Value)}
+	printer.lines = append(printer.lines, line)
+	const alignedBytes = 256 << 10
+	if printer.lineBytes += len(line.key) + len(line.timestamp) + len(line.value); printer.lineBytes < alignedBytes {
+		return nil
 	}
-	return err
+	return printer.flushLines()
+}
+
+type tableLine struct {
+	key, timestamp, value string
+}
+
+func (printer *rowPrinter) flushLines() error {
+	var keyWidth int
+	for _, line := range printer.lines {
+		keyWidth = max(keyWidth, utf8.RuneCountInString(line.key))
+	}
+	for _, line := range printer.lines {
+		fmt.Fprintf(printer.output, "%-*s  %-19s  %s\n", keyWidth, line.key, line.timestamp, line.value)
+	}
+	printer.lines, printer.lineBytes = printer.lines[:0], 0
+	return printer.output.Flush()
 }
 
 func (printer *rowPrinter) finish(readTimestamp client.Timestamp) error {
@@ -166,8 +188,5 @@ func (printer *rowPrinter) finish(readTimestamp client.Timestamp) error {
 		return printer.output.Flush()
 	}
 	defer printer.app.printProgress("%s at %s", formatCount(printer.rowCount, "row"), formatTimestamp(readTimestamp))
-	if err := printer.table.Flush(); err != nil {
-		return err
-	}
-	return printer.output.Flush()
+	return printer.flushLines()
 }

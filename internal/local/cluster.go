@@ -77,6 +77,8 @@ type Cluster struct {
 	state   state
 	// mutex serializes the recording of node IDs.
 	mutex sync.Mutex
+	// reservations are closed when the Cluster is garbage collected.
+	reservations []net.Listener
 }
 
 // state is the content of cluster.json.
@@ -265,7 +267,7 @@ func (cluster *Cluster) choosePorts(count int) ([]int, error) {
 	used := cluster.GetEndpoints()
 	for _, offset := range rand.Perm(randomPortCount) {
 		port := firstRandomPort + offset
-		if len(ports) < count && !slices.Contains(used, formatAddress(port)) && checkPortIsFree(port) == nil {
+		if len(ports) < count && !slices.Contains(used, formatAddress(port)) && cluster.reservePort(port) && checkPortIsFree(port) == nil {
 			ports = append(ports, port)
 		}
 	}
@@ -274,6 +276,16 @@ func (cluster *Cluster) choosePorts(count int) ([]int, error) {
 	}
 	slices.Sort(ports)
 	return ports, nil
+}
+
+// reservePort keeps other clusters from choosing port while this one is in use, even when its node
+// is down. The reservation is an abstract Unix socket, which ends with this process.
+func (cluster *Cluster) reservePort(port int) bool {
+	reservation, err := net.Listen("unix", "@tidemark-local-port-"+strconv.Itoa(port))
+	if err == nil {
+		cluster.reservations = append(cluster.reservations, reservation)
+	}
+	return err == nil
 }
 
 func checkPortIsFree(port int) error {

@@ -160,7 +160,9 @@ func (node *Node) waitUntilReady(ctx context.Context) (*pb.NodeStatus, error) {
 		attemptContext, cancel := context.WithTimeout(ctx, 5*time.Second)
 		status, err := pb.NewAdminClient(connection).GetNodeStatus(attemptContext, &pb.GetNodeStatusRequest{OmitCounters: true})
 		cancel()
-		if status.GetIsReady() {
+		if processID, _ := node.GetProcessID(); err == nil && int(status.ProcessId) != processID {
+			reason = fmt.Sprintf("process %d, which is not this node, listens there", status.ProcessId)
+		} else if status.GetIsReady() {
 			return status, nil
 		} else if err == nil {
 			reason = "its replicas wait for their peers"

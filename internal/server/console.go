@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"embed"
@@ -235,6 +236,11 @@ func summarizeLatency(increases map[string]float64, operations ...operation) (re
 }
 
 func describeSpan(span keyspan.Span) string {
+	if _, tupleEnd := tuple.GetSpan(span.Start); len(span.Start) > 0 && bytes.Equal(span.End, tupleEnd) {
+		return "tuple " + describeKey(span.Start)
+	} else if len(span.Start) > 0 && span.Equal(keyspan.FromPrefix(span.Start)) {
+		return "prefix " + describeKey(span.Start)
+	}
 	return cmp.Or(describeKey(span.Start), "first key") + " → " + cmp.Or(describeKey(span.End), "last key")
 }
 

@@ -21,7 +21,9 @@ type consolePurge struct {
 	IsErased               bool   `json:"is_erased"`
 	// DeadlineFraction is the part of the time from the commit to the erasure deadline that has passed.
 	DeadlineFraction float64 `json:"deadline_fraction"`
-	Delay            string  `json:"delay"`
+	// Delay summarizes DelayDetails.
+	Delay        string `json:"delay"`
+	DelayDetails string `json:"delay_details"`
 }
 
 func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurge, err error) {
@@ -33,7 +35,7 @@ func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurg
 	}
 	for _, purge := range purges {
 		const maxSpanCount = 3
-		var spans, delays []string
+		var spans, delays, details []string
 		for _, span := range purge.Spans[:min(len(purge.Spans), maxSpanCount)] {
 			spans = append(spans, describeSpan(span.GetKeySpan()))
 		}
@@ -41,12 +43,27 @@ func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurg
 			spans = append(spans, fmt.Sprintf("and %d more", len(purge.Spans)-maxSpanCount))
 		}
 		for _, delay := range purge.Delays {
-			delays = append(delays, delay.Message)
+			delays, details = append(delays, summarizeDelay(delay)), append(details, delay.Message)
 		}
 		commitTime := hlc.Timestamp(purge.CommitTimestamp).ToTime()
 		rows = append(rows, consolePurge{ID: purge.Id, Name: purge.Name, Spans: strings.Join(spans, "\n"),
 			CommitUnixMilliseconds: commitTime.UnixMilli(), IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
-			DeadlineFraction: float64(time.Since(commitTime)) / float64(server.config.ErasureDeadline), Delay: strings.Join(delays, "; ")})
+			DeadlineFraction: float64(time.Since(commitTime)) / float64(server.config.ErasureDeadline),
+			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
 	return rows, nil
+}
+
+func summarizeDelay(delay *pb.ErasureDelay) string {
+	switch delay.Reason {
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY:
+		return "history to expire"
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD:
+		return "a GC hold"
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE:
+		return formatNodes(delay.NodeIds)
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION:
+		return "compaction"
+	}
+	return "confirmation"
 }

@@ -132,7 +132,7 @@ function renderNodes(nodes) {
     ["Node", (node) => node.id],
     ["State", (node) => createElement("span", getClass(node), `●\u00a0${node.state}`)],
     ["Address", (node) => node.address],
-    ["Zone", (node) => node.zone || "–"],
+    ["Zone", (node) => node.zone || "–", "short"],
     createMeasure("Replicas", (node) => formatNumber(node.replica_count)),
     createMeasure("Leaders", (node) => formatNumber(node.leader_count)),
     createMeasure("Cores", (node) => node.core_count.toFixed(2)),
@@ -147,7 +147,9 @@ function renderNodes(nodes) {
 function describeErasure(purge) {
   if (purge.is_erased) return createElement("span", "good", "●\u00a0erased from every disk");
   const progress = Object.assign(document.createElement("progress"), { value: purge.deadline_fraction, title: "Share of the erasure deadline that has passed" });
-  return createElement("span", purge.deadline_fraction >= 1 ? "bad" : "", progress, purge.delay);
+  const isOverdue = purge.deadline_fraction >= 1;
+  const description = createElement("span", isOverdue ? "bad" : "", progress, `${isOverdue ? "overdue: " : ""}${purge.delay}`);
+  return Object.assign(description, { title: purge.delay_details });
 }
 
 /** @param {Row} state */
@@ -170,8 +172,8 @@ function renderState(state) {
     ["Size", (shard) => formatBytes(shard.stored_bytes), "number"],
     ["Requests/s", (shard) => formatNumber(shard.request_rate), "number"]]);
   renderTable("purges", state.purges, state.purge_error ? `Purges cannot be listed: ${state.purge_error}` : "No purge has a receipt.", [
-    ["Committed", (purge) => new Date(purge.commit_time).toLocaleString("sv-SE").replace(" ", "\u00a0")],
-    ["Name or ID", (purge) => purge.name || purge.id, "key"],
+    ["Committed", (purge) => new Date(purge.commit_time).toLocaleString("sv-SE"), "short"],
+    ["Name or ID", (purge) => createElement("span", purge.name ? "" : "short", purge.name || purge.id), "key"],
     ["Spans", (purge) => purge.spans, "key"],
     ["Erasure", describeErasure]]);
 }
