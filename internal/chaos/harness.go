@@ -137,6 +137,9 @@ func (harness *Harness) getClusterDirectory() string {
 func (harness *Harness) StartLoad(load workload.Config) {
 	harness.FinishLoad()
 	var err error
+	load.CheckerCommand, err = workload.PrepareProcess("workload", "check")
+	harness.RequireNoError(err, "find this executable")
+	load.OnViolation = func(violation checker.Violation) { harness.PrintProgress("VIOLATION %v", violation) }
 	harness.Runner, err = workload.NewRunner(harness.Context, workload.NewClusterDatabase(harness.Client, harness.Connection), load)
 	harness.RequireNoError(err, "start the load")
 	harness.Runner.StartLoad()

@@ -106,6 +106,14 @@ func (checker *Checker) GetReport() Report { return checker.report }
 // GetKeyCount returns the number of keys in the model, which determines its memory use.
 func (checker *Checker) GetKeyCount() int { return checker.keys.Len() }
 
+// GetQueuedRowCount returns the number of rows in the reads that wait for Advance.
+func (checker *Checker) GetQueuedRowCount() (rowCount int) {
+	for _, read := range checker.queuedReads {
+		rowCount += len(read.Rows) + 1
+	}
+	return rowCount
+}
+
 func (checker *Checker) reportViolation(kind ViolationKind, format string, arguments ...any) {
 	checker.report.ViolationCount++
 	if len(checker.report.Violations) < maxReportedViolations {

@@ -126,6 +126,8 @@ const (
 	KindMalformedScan ViolationKind = "malformed_scan"
 	// KindPrecondition is an acknowledged write whose precondition did not hold.
 	KindPrecondition ViolationKind = "precondition"
+	// KindIncompleteCheck means that the checker itself failed, so the rest of the history is unchecked.
+	KindIncompleteCheck ViolationKind = "incomplete_check"
 )
 
 // Violation is one disagreement between the history and the model.
@@ -150,7 +152,7 @@ type Report struct {
 	ReadCount         int         `json:"read_count"`
 	// ReadRowCount counts the returned rows that were compared with the model.
 	ReadRowCount int `json:"read_row_count"`
-	// SkippedReadCount counts the reads at timestamps that had been pruned.
+	// SkippedReadCount counts the reads at timestamps that had been pruned, and any that the caller left out.
 	SkippedReadCount int `json:"skipped_read_count"`
 	// TieCount counts the puts whose timestamp equals the cutoff of a range delete over their key.
 	TieCount int `json:"tie_count"`

@@ -14,13 +14,14 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
 func init() {
 	registerCommand(groupRun, func(app *app) *cobra.Command {
 		command := &cobra.Command{Use: "workload", Short: "Generate, measure and check the load of a messaging platform"}
-		command.AddCommand(newWorkloadRunCommand(app), newWorkloadSplitKeysCommand(app))
+		command.AddCommand(newWorkloadRunCommand(app), newWorkloadSplitKeysCommand(app), newWorkloadCheckCommand(app))
 		return command
 	})
 }
@@ -60,6 +61,10 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 			if err := app.splitForWorkload(command.Context(), config, shardCount); err != nil {
 				return fmt.Errorf("split the workload's keys into shards (--shards 1 skips this): %w", err)
 			}
+			if config.CheckerCommand, err = workload.PrepareProcess("workload", "check"); err != nil {
+				return err
+			}
+			config.OnViolation = func(violation checker.Violation) { app.printProgress("VIOLATION %v", violation) }
 			report, err := workload.Run(command.Context(), database, config, schedule)
 			if report == nil {
 				return err
@@ -173,6 +178,13 @@ func printWorkloadCheck(writer io.Writer, check workload.Check) {
 	fmt.Fprintf(writer, "Violations:\t%d\n", check.ViolationCount)
 	for _, violation := range check.Violations {
 		fmt.Fprintf(writer, "\t%v\n", violation)
+	}
+}
+
+func newWorkloadCheckCommand(app *app) *cobra.Command {
+	return &cobra.Command{
+		Use: "check", Short: "Be the checker of a 'workload run'", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return workload.ServeChecker(app.stdin, app.stdout) },
 	}
 }
 

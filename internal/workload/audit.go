@@ -34,7 +34,6 @@ func WaitForResult[Result any](start func(done func(Result, error))) (result Res
 }
 
 func (runner *Runner) scanPage(ctx context.Context, owner *tenant, span client.Span, options client.ScanOptions) (client.Page, error) {
-	runner.recorder.waitForBacklog()
 	recorded := runner.recorder.beginRead(owner, span, options)
 	page, err := WaitForResult(func(done func(client.Page, error)) { runner.database.StartScan(ctx, span, options, done) })
 	if recorded.element != nil {
@@ -69,7 +68,7 @@ func (runner *Runner) runAudits(ctx context.Context) {
 	for SleepFor(ctx, runner.config.AuditInterval) == nil {
 		target := &runner.population.hottest.channels[0]
 		for range maxAuditTargetDraws {
-			if drawn := runner.population.drawChannel(random); runner.recorder.isChecked(drawn.tenant) {
+			if drawn := runner.population.drawChannel(random); runner.recorder.isChecked(runner.population.getTenant(drawn)) {
 				target = drawn
 				break
 			}
@@ -82,8 +81,9 @@ func (runner *Runner) runAudits(ctx context.Context) {
 		}
 
 		// The span runs from the channel's newest messages to either end of the tenant.
+		owner := runner.population.getTenant(target)
 		key := appendRowKey(nil, target, kindMessage, target.lastSequence.Load())
-		span := newTupleSpan(target.tenant.key)
+		span := newTupleSpan(owner.key)
 		options := client.ScanOptions{Limit: auditPageRowCount, Reverse: random.IntN(2) == 0}
 		if options.Reverse {
 			span.End = newTupleSpan(appendChannelKey(nil, target)).End
@@ -97,8 +97,8 @@ func (runner *Runner) runAudits(ctx context.Context) {
 		if replicas := runner.database.ListReplicas(auditContext, span); len(replicas) > 0 && random.IntN(4) > 0 {
 			options.ReplicaNodeID = replicas[random.IntN(len(replicas))]
 		}
-		runner.auditKey(auditContext, target.tenant, key, options)
-		_, _ = runner.scanPage(auditContext, target.tenant, span, options)
+		runner.auditKey(auditContext, owner, key, options)
+		_, _ = runner.scanPage(auditContext, owner, span, options)
 		cancel()
 	}
 }
@@ -114,6 +114,8 @@ type VerifyOptions struct {
 // VerifyRows passes every row of the checked tenants to the checker, and returns how many it read.
 // An error means that a scan failed; violations appear in the checker's report.
 func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (int, error) {
+	runner.recorder.verifyingCount.Add(1)
+	defer runner.recorder.verifyingCount.Add(-1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(verifyingScanCount)
 	var rowCount atomic.Int64
@@ -130,6 +132,7 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 			for _, scanOptions.ReplicaNodeID = range replicas {
 				for page := (client.Page{Remaining: newTupleSpan(owner.key), HasMore: true}); page.HasMore; {
 					var err error
+					runner.recorder.waitForBacklog(ctx)
 					page, err = runner.scanPage(ctx, owner, page.Remaining, scanOptions)
 					if scanOptions.ReplicaNodeID != 0 && errors.Is(err, client.ErrInvalidArgument) {
 						break // The replica has moved to another node.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/checker"
 )
 
 // The profiles.
@@ -55,7 +56,7 @@ type Config struct {
 	HasConditionalEdits bool
 
 	// MaxCheckedRate (rows per second) and MaxCheckedRowCount bound the checker's time and memory.
-	// Above either, it halves the set of tenants that it checks; the hottest is always checked.
+	// Above either, or if it lags, it halves the set of tenants that it checks; the hottest is always checked.
 	MaxCheckedRate     float64
 	MaxCheckedRowCount int
 	// AuditHistory is how far back audits read, and so how long the checker keeps deleted rows.
@@ -65,6 +66,11 @@ type Config struct {
 	AuditInterval time.Duration
 	// RecordsLateWrites fills the report's Check.LateWriteWindows.
 	RecordsLateWrites bool
+	// CheckerCommand, if set, is a command line that calls ServeChecker on its standard input and
+	// output. It keeps the model's garbage collection out of the measured latencies.
+	CheckerCommand []string
+	// OnViolation, if set, receives the first few violations as they are found.
+	OnViolation func(checker.Violation)
 }
 
 // NewConfig returns the messaging profile, saturating.

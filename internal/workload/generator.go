@@ -110,7 +110,7 @@ func (generator *generator) generateRequest() *request {
 	generator.buffer = generator.buffer[:0]
 	generator.request = request{
 		operation: generator.mix.drawOperation(generator.random),
-		tenant:    target.tenant,
+		tenant:    generator.population.getTenant(target),
 		write:     Write{Mutations: generator.request.write.Mutations[:0]},
 	}
 	generator.nextWriteID += generator.stride
@@ -147,8 +147,8 @@ func (generator *generator) addPut(target *channel, kind, sequence uint64, value
 	value := generator.keepBytes(appendValue(generator.buffer, generator.random, generator.nextWriteID, valueBytes))
 	generator.request.write.Mutations = append(generator.request.write.Mutations, Mutation{Key: key, Value: value})
 	generator.request.rowCount++
-	if !target.tenant.isWritten.Load() {
-		target.tenant.isWritten.Store(true)
+	if owner := generator.population.getTenant(target); !owner.isWritten.Load() {
+		owner.isWritten.Store(true)
 	}
 }
 
@@ -164,7 +164,7 @@ func (generator *generator) generateMessage(target *channel) {
 	generator.addPut(target, kindMessage, request.sequence, drawMessageSize(generator.random, generator.config.ValueBytes))
 	generator.addPut(target, kindIndex, generator.random.Uint64(), indexValueBytes)
 	if generator.random.Float64() < generator.config.CrossShardShare {
-		request.distantTenant = target.tenant.distant
+		request.distantTenant = request.tenant.distant
 		generator.addPut(&request.distantTenant.channels[0], kindMention, generator.nextWriteID, indexValueBytes)
 	}
 }
@@ -193,7 +193,7 @@ func (generator *generator) generateRangeDelete(target *channel) {
 	case choice < channelPurgeShare:
 		span = newTupleSpan(appendChannelKey(nil, target))
 	default:
-		span = newTupleSpan(target.tenant.key)
+		span = newTupleSpan(request.tenant.key)
 	}
 	request.write.RangeDeletes = []client.Span{span}
 }

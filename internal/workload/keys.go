@@ -25,6 +25,8 @@ const (
 	// tenantNamePrefix keeps the workload's range deletes away from other data.
 	tenantNamePrefix = "load-"
 	tenantDigitCount = 6
+	// channelKeyBytes is the size of a string element and of an integer element from 1 to 255.
+	channelKeyBytes = (len(tenantNamePrefix) + tenantDigitCount + 2) + 2
 
 	// writeIDBytes is the length of the number with which every value begins. IDs start at the
 	// run's start time in nanoseconds, so a lower ID marks a row of an earlier run.
@@ -51,7 +53,7 @@ func parseTenantNumber(key string) (int, bool) {
 func newTupleSpan(prefix []byte) client.Span { return client.NewSpan(tuple.GetSpan(prefix)) }
 
 func appendChannelKey(key []byte, target *channel) []byte {
-	return tuple.AppendUint(append(key, target.tenant.key...), uint64(target.number))
+	return append(key, target.key[:]...)
 }
 
 func appendKindKey(key []byte, target *channel, kind uint64) []byte {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/tuple"
 )
 
 const (
@@ -24,9 +25,11 @@ type tenant struct {
 	isWritten atomic.Bool
 }
 
+// channel has no pointers, so that the garbage collector skips the channels.
 type channel struct {
-	tenant *tenant
-	number uint32
+	// key is the tuple (tenant, channel).
+	key          [channelKeyBytes]byte
+	tenantNumber uint32
 	// messageCount is the number of messages sent in this run.
 	messageCount atomic.Uint32
 	// lastSequence and lastCommit describe a recently acknowledged message, or are zero.
@@ -78,7 +81,8 @@ func newPopulation(config Config) *population {
 			harmonicSum += 1 / float64(index+1)
 		}
 		for index := range count {
-			owner.channels[index].tenant, owner.channels[index].number = owner, uint32(index+1)
+			owner.channels[index].tenantNumber = uint32(number)
+			tuple.AppendUint(append(owner.channels[index].key[:0], owner.key...), uint64(index+1))
 			result.shares = append(result.shares, 1/(float64(ranks[number]+1)*float64(index+1)*harmonicSum))
 		}
 	}
@@ -169,6 +173,10 @@ func (population *population) buildAliases(channelIndexes []uint32, totalShare f
 			small, large = append(small, donor), large[1:]
 		}
 	}
+}
+
+func (population *population) getTenant(target *channel) *tenant {
+	return &population.tenants[target.tenantNumber]
 }
 
 // drawChannel picks one of the own tenants' channels in proportion to its traffic.

@@ -1,12 +1,10 @@
 package workload
 
 import (
-	"bytes"
 	"container/list"
-	"encoding/binary"
+	"context"
 	"errors"
 	"math"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,41 +18,39 @@ const (
 	pruneInterval = 5 * time.Second
 	// checkDelay holds back each read, so that it is also compared with writes sent soon after it.
 	checkDelay = time.Second
-	// maxBacklogRowCount bounds the rows that wait for the checker's goroutine.
-	maxBacklogRowCount = 4 << 20
+	// Above either backlog, the profile's reads are not recorded. Leaving out a read is always sound.
+	maxBacklogBytes, maxQueuedRowCount = 32 << 20, 4 << 20
+	// maxBusyShare is the share of its time that the checker may work before it gets fewer tenants.
+	maxBusyShare = 0.8
 )
 
-// recorder passes the calls on the sampled tenants to a checker, which runs on its own goroutine.
+// recorder sends the calls on the sampled tenants to a checker. It never delays a call of the profile.
 type recorder struct {
 	config     *Config
 	population *population
 	startTime  time.Time
-	// rankLimit is above the checkRank of every checked tenant. It only decreases.
+	// rankLimit is above the checkRank of every checked tenant. Only feedChecker changes it, and only downwards.
 	rankLimit atomic.Uint32
-	// backlogRowCount counts the rows in writes and reads.
-	backlogRowCount atomic.Int64
+	// backlogBytes is the length of records, and queuedRowCount the checker's last reported queue.
+	backlogBytes, queuedRowCount atomic.Int64
+	shedReadCount                atomic.Int64
+	// verifyingCount counts the running calls of VerifyRows.
+	verifyingCount atomic.Int32
+	encoders       sync.Pool
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// startTimes holds the start time of each recorded call in flight, in increasing order.
 	startTimes list.List
-	writes     []*checker.Write
-	reads      []*checker.Read
-	report     checker.Report
-
-	// The remaining fields belong to the checker's goroutine.
-	checker        *checker.Checker
-	pruneTime      time.Duration
-	prunedRowCount int
-	// recentRowCount counts the rows written since pruneTime.
+	records    []byte
+	// recentRowCount counts the rows written since the last pruning.
 	recentRowCount int
+	report         checker.Report
 }
 
 func newRecorder(config *Config, population *population, startTime time.Time) *recorder {
-	result := &recorder{
-		config: config, population: population, startTime: startTime,
-		checker: checker.New(checker.Options{RecordsLateWrites: config.RecordsLateWrites}),
-	}
+	result := &recorder{config: config, population: population, startTime: startTime}
+	result.encoders.New = func() any { return &encoder{} }
 	share := 1.0
 	if config.Rate > config.MaxCheckedRate {
 		share = config.MaxCheckedRate / config.Rate / 2
@@ -67,14 +63,22 @@ func (recorder *recorder) isChecked(owner *tenant) bool {
 	return owner != nil && owner.checkRank < recorder.rankLimit.Load()
 }
 
-func (recorder *recorder) isKeyChecked(key string) bool {
-	number, found := parseTenantNumber(key)
-	return found && recorder.isChecked(&recorder.population.tenants[number])
+func (recorder *recorder) hasBacklog() bool {
+	return recorder.backlogBytes.Load() > maxBacklogBytes || recorder.queuedRowCount.Load() > maxQueuedRowCount
 }
 
-// waitForBacklog delays the caller while the checker is far behind.
-func (recorder *recorder) waitForBacklog() {
-	for recorder.backlogRowCount.Load() > maxBacklogRowCount {
+// shedRead reports whether a read of owner must go unrecorded because the checker is behind.
+func (recorder *recorder) shedRead(owner *tenant) bool {
+	if !recorder.isChecked(owner) || !recorder.hasBacklog() {
+		return false
+	}
+	recorder.shedReadCount.Add(1)
+	return true
+}
+
+// waitForBacklog delays a read that must be recorded while the checker is behind.
+func (recorder *recorder) waitForBacklog(ctx context.Context) {
+	for recorder.hasBacklog() && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -93,17 +97,19 @@ func (recorder *recorder) beginCall(startTime *time.Duration) *list.Element {
 	return recorder.startTimes.PushBack(startTime)
 }
 
-func (recorder *recorder) endCall(call recordedCall) {
+// endCall adds what encode appends to the records.
+func (recorder *recorder) endCall(call recordedCall, encode func(*encoder)) {
+	record := recorder.encoders.Get().(*encoder)
+	defer recorder.encoders.Put(record)
+	record.bytes = record.bytes[:0]
+	encode(record)
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	recorder.startTimes.Remove(call.element)
+	recorder.records = append(recorder.records, record.bytes...)
+	recorder.backlogBytes.Store(int64(len(recorder.records)))
 	if call.write != nil {
-		recorder.writes = append(recorder.writes, call.write)
-		recorder.backlogRowCount.Add(int64(len(call.write.Mutations) + 1))
-	}
-	if call.read != nil {
-		recorder.reads = append(recorder.reads, call.read)
-		recorder.backlogRowCount.Add(int64(len(call.read.Rows) + 1))
+		recorder.recentRowCount += len(call.write.Mutations)
 	}
 }
 
@@ -122,7 +128,7 @@ func (recorder *recorder) beginWrite(request *request) recordedCall {
 
 func (recorder *recorder) endWrite(call recordedCall, result client.WriteResult, err error) {
 	EndWriteRecord(call.write, time.Since(recorder.startTime), result, err)
-	recorder.endCall(call)
+	recorder.endCall(call, func(record *encoder) { record.appendWrite(call.write) })
 }
 
 // BeginWriteRecord describes write to the checker, except for its start time and its result.
@@ -171,10 +177,6 @@ func (recorder *recorder) beginRead(owner *tenant, span client.Span, options cli
 }
 
 func (recorder *recorder) endRead(call recordedCall, page client.Page, err error) {
-	if err != nil {
-		recorder.endCall(recordedCall{element: call.element})
-		return
-	}
 	read := call.read
 	read.EndTime = time.Since(recorder.startTime)
 	if read.IsLatest {
@@ -185,94 +187,94 @@ func (recorder *recorder) endRead(call recordedCall, page client.Page, err error
 	} else if page.HasMore {
 		read.Span.End = string(page.Remaining.Start)
 	}
-	var keys strings.Builder
-	if len(page.Rows) > 0 {
-		keys.Grow(len(page.Rows) * (len(page.Rows[0].Key) + 1))
-	}
-	var firstWriteID [writeIDBytes]byte
-	binary.BigEndian.PutUint64(firstWriteID[:], uint64(recorder.startTime.UnixNano()))
-	read.Rows = make([]checker.Row, len(page.Rows))
-	for index, row := range page.Rows {
-		keys.Write(row.Key)
-		read.Rows[index] = checker.Row{Key: keys.String()[keys.Len()-len(row.Key):], Timestamp: uint64(row.Timestamp)}
-		if bytes.Compare(row.Value, firstWriteID[:]) >= 0 {
-			read.Rows[index].Value = checker.HashValue(row.Value)
+	recorder.endCall(call, func(record *encoder) {
+		if err == nil {
+			record.appendRead(read, page.Rows, uint64(recorder.startTime.UnixNano()))
 		}
-	}
-	recorder.endCall(call)
+	})
 }
 
-// runChecker checks the recorded calls until stop is closed, which happens after the last has ended.
-func (recorder *recorder) runChecker(stop <-chan struct{}) {
+// feedChecker sends the records in batches until stop is closed, which happens after the last call has ended.
+func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan struct{}) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
-	for {
+	var request checkRequest
+	var response checkResponse
+	var busyTime, pruneTime time.Duration
+	for isFirst := true; !request.IsLast; isFirst = false {
+		request = checkRequest{Records: request.Records[:0], RecordsLateWrites: recorder.config.RecordsLateWrites}
 		select {
 		case <-stop:
-			recorder.checkCompletedCalls()
-			recorder.publishReport(recorder.checker.Finish())
-			return
+			request.IsLast = true
 		case <-ticker.C:
-			recorder.checkCompletedCalls()
-			recorder.limitModel()
-			recorder.publishReport(recorder.checker.GetReport())
 		}
+		if now := time.Since(recorder.startTime); recorder.updateSample(now-pruneTime, busyTime, response.KeyCount) || isFirst {
+			recorder.requestPruning(&request)
+			busyTime, pruneTime = 0, now
+		}
+		recorder.takeRecords(&request)
+		startTime := time.Now()
+		response = connection.checkBatch(&request)
+		busyTime += time.Since(startTime)
+		recorder.publishResponse(response)
 	}
 }
 
-func (recorder *recorder) publishReport(report checker.Report) {
+// updateSample reports whether the model is due to be pruned, elapsed after the last time. If so,
+// it first drops tenants if the checker gets too many rows, is too busy or holds too many keys.
+func (recorder *recorder) updateSample(elapsed, busyTime time.Duration, keyCount int) bool {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	recorder.report = report
+	excess := float64(recorder.recentRowCount) / max(elapsed, time.Second).Seconds() / recorder.config.MaxCheckedRate
+	limit := recorder.rankLimit.Load()
+	if elapsed < pruneInterval && (excess < 2 || limit == 1) {
+		return false
+	}
+	// VerifyRows keeps the checker busy on purpose.
+	isBusy := recorder.recentRowCount > 0 && busyTime.Seconds() > maxBusyShare*elapsed.Seconds() && recorder.verifyingCount.Load() == 0
+	if excess > 1.1 || isBusy || (keyCount > recorder.config.MaxCheckedRowCount && recorder.recentRowCount > 0) {
+		recorder.rankLimit.Store(max(1, uint32(float64(limit)/max(2, excess))))
+	}
+	recorder.recentRowCount = 0
+	return true
+}
+
+func (recorder *recorder) requestPruning(request *checkRequest) {
+	// The margin covers the time between an audit's choice of timestamp and its check.
+	const margin = checkDelay + 3*time.Second
+	request.PruneTimestamp = uint64(client.NewTimestamp(time.Now().Add(-recorder.config.AuditHistory - margin)))
+	request.IsTenantChecked = make([]bool, len(recorder.population.tenants))
+	for number := range request.IsTenantChecked {
+		request.IsTenantChecked[number] = recorder.isChecked(&recorder.population.tenants[number])
+	}
+}
+
+func (recorder *recorder) takeRecords(request *checkRequest) {
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	request.CompleteTime = time.Since(recorder.startTime) - checkDelay
+	if oldest := recorder.startTimes.Front(); oldest != nil {
+		request.CompleteTime = *oldest.Value.(*time.Duration) - checkDelay
+	}
+	request.Records, recorder.records = recorder.records, request.Records
+	recorder.backlogBytes.Store(0)
+}
+
+func (recorder *recorder) publishResponse(response checkResponse) {
+	recorder.queuedRowCount.Store(int64(response.QueuedRowCount))
+	if recorder.config.OnViolation != nil {
+		for _, violation := range response.Report.Violations[len(recorder.getReport().Violations):] {
+			recorder.config.OnViolation(violation)
+		}
+	}
+	recorder.mutex.Lock()
+	defer recorder.mutex.Unlock()
+	recorder.report = response.Report
+	recorder.report.SkippedReadCount += int(recorder.shedReadCount.Load())
 }
 
 func (recorder *recorder) getReport() checker.Report {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
 	return recorder.report
-}
-
-func (recorder *recorder) checkCompletedCalls() {
-	recorder.mutex.Lock()
-	completeTime := time.Since(recorder.startTime)
-	if oldest := recorder.startTimes.Front(); oldest != nil {
-		completeTime = *oldest.Value.(*time.Duration)
-	}
-	writes, reads := recorder.writes, recorder.reads
-	recorder.writes, recorder.reads = nil, nil
-	recorder.backlogRowCount.Store(0)
-	recorder.mutex.Unlock()
-
-	for _, write := range writes {
-		if write.Precondition != nil && !recorder.isKeyChecked(write.Precondition.Key) {
-			write.Precondition = nil
-		}
-		recorder.recentRowCount += len(write.Mutations)
-		recorder.checker.AddWrite(write)
-	}
-	for _, read := range reads {
-		if recorder.isKeyChecked(read.Span.Start) {
-			recorder.checker.AddRead(read)
-		}
-	}
-	recorder.checker.Advance(completeTime - checkDelay)
-}
-
-// limitModel prunes the model periodically, and checks fewer tenants if it grows too fast or too large.
-func (recorder *recorder) limitModel() {
-	elapsed := time.Since(recorder.startTime) - recorder.pruneTime
-	excess := float64(recorder.recentRowCount) / max(elapsed, time.Second).Seconds() / recorder.config.MaxCheckedRate
-	limit := recorder.rankLimit.Load()
-	if elapsed < pruneInterval && (excess < 2 || limit == 1) {
-		return
-	}
-	if excess > 1.1 || recorder.prunedRowCount > recorder.config.MaxCheckedRowCount {
-		recorder.rankLimit.Store(max(1, uint32(float64(limit)/max(2, excess))))
-	}
-	// The margin covers the time between an audit's choice of timestamp and its check.
-	const margin = checkDelay + 3*time.Second
-	horizon := client.NewTimestamp(time.Now().Add(-recorder.config.AuditHistory - margin))
-	recorder.checker.Prune(uint64(horizon), recorder.isKeyChecked)
-	recorder.pruneTime, recorder.recentRowCount = time.Since(recorder.startTime), 0
-	recorder.prunedRowCount = recorder.checker.GetKeyCount()
 }

@@ -70,9 +70,13 @@ func NewRunner(ctx context.Context, database Database, config Config) (*Runner, 
 		})
 	}
 
+	connection, err := connectChecker(config.CheckerCommand)
+	if err != nil {
+		return nil, err
+	}
 	stop := make(chan struct{})
 	var checkerGoroutine sync.WaitGroup
-	checkerGoroutine.Go(func() { runner.recorder.runChecker(stop) })
+	checkerGoroutine.Go(func() { runner.recorder.feedChecker(connection, stop) })
 	runner.stopChecker = sync.OnceFunc(func() {
 		close(stop)
 		checkerGoroutine.Wait()

@@ -42,7 +42,6 @@ func (stream *stream) sendRequests(ctx context.Context) {
 	runner := stream.runner
 	scheduledTime, previousRate := time.Duration(0), -1.0
 	for ctx.Err() == nil {
-		runner.recorder.waitForBacklog()
 		call := stream.acquireCall()
 		rate, now := runner.getRate(), time.Since(runner.startTime)
 		if rate == 0 || rate != previousRate {
@@ -91,7 +90,9 @@ func (call *call) sendRequest(request *request, scheduledTime time.Duration) {
 	call.channel, call.sequence = request.channel, request.sequence
 	if request.operation == operationRead {
 		options := client.ScanOptions{Limit: pageRowCount, Reverse: true, BorrowsRows: true}
-		call.recorded = runner.recorder.beginRead(request.tenant, request.readSpan, options)
+		if !runner.recorder.shedRead(request.tenant) {
+			call.recorded = runner.recorder.beginRead(request.tenant, request.readSpan, options)
+		}
 		runner.database.StartScan(runner.callContext, request.readSpan, options, call.onScan)
 		return
 	}

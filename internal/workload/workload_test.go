@@ -221,3 +221,10 @@ func BenchmarkGenerateRequest(b *testing.B) {
 		generator.generateRequest()
 	}
 }
+
+func TestFailedCheckerFailsTheRun(t *testing.T) {
+	config := newTestConfig()
+	config.CheckerCommand = []string{"true"}
+	check := runUntil(t, &memoryDatabase{}, config, func(check Check) bool { return check.ViolationCount > 0 })
+	require.Equal(t, checker.KindIncompleteCheck, check.Violations[0].Kind)
+}
