@@ -200,7 +200,8 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 	server.logger = server.logger.With("node_id", stored.NodeID)
 	server.network = transport.NewTCP(transport.TCPOptions{
 		ClusterID: stored.ClusterID, NodeID: stored.NodeID, BootID: server.bootID, Address: config.AdvertiseAddress,
-		Listener: peerListener, Loop: server.loop, Clock: server.clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
+		MaxQueueBytes: int(config.MemoryBytes / budgetShare),
+		Listener:      peerListener, Loop: server.loop, Clock: server.clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
 	})
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},

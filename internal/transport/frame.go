@@ -35,13 +35,14 @@ var (
 // sendQueues holds the unsent part of each channel's stream.
 type sendQueues [ChannelCount]bytes.Buffer
 
-// pushMessage returns false if the message is too large or the queue is full.
-func (queues *sendQueues) pushMessage(channel Channel, parts [][]byte) bool {
+// pushMessage returns false if the message is too large, or the queue has reached its channel's
+// limit or limitBytes.
+func (queues *sendQueues) pushMessage(channel Channel, parts [][]byte, limitBytes int) bool {
 	queue, payloadBytes := &queues[channel], 0
 	for _, part := range parts {
 		payloadBytes += len(part)
 	}
-	if payloadBytes > MaxMessageBytes || queue.Len() >= maxQueueBytes[channel] {
+	if payloadBytes > MaxMessageBytes || queue.Len() >= min(maxQueueBytes[channel], limitBytes) {
 		return false
 	}
 	queue.Grow(messageHeaderBytes + payloadBytes)

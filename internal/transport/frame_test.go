@@ -26,7 +26,7 @@ func decodeInPieces(input []byte, pieceBytes int) (messages decodedMessages, err
 
 func encodeSample() []byte {
 	var queues sendQueues
-	queues.pushMessage(ChannelRPC, [][]byte{[]byte("ab"), []byte("c")})
+	queues.pushMessage(ChannelRPC, [][]byte{[]byte("ab"), []byte("c")}, MaxMessageBytes)
 	return queues.appendFrames(nil, 0x0102030405060708)
 }
 
@@ -43,7 +43,7 @@ func TestFramesRoundTripInAnyPieces(t *testing.T) {
 		for range rapid.IntRange(1, 12).Draw(t, "messageCount") {
 			channel := Channel(rapid.IntRange(0, int(ChannelCount)-1).Draw(t, "channel"))
 			payload := makePayload(rapid.IntRange(0, 80<<10).Draw(t, "payloadBytes"))
-			if queues.pushMessage(channel, [][]byte{payload}) {
+			if queues.pushMessage(channel, [][]byte{payload}, MaxMessageBytes) {
 				expected[channel] = append(expected[channel], string(payload))
 			}
 			if rapid.Bool().Draw(t, "isFlushed") {

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -44,6 +46,8 @@ type TCPOptions struct {
 	IsBlocked func(from, to identity.NodeID) bool
 	// IdleTimeout closes a connection without traffic. Zero selects one minute.
 	IdleTimeout time.Duration
+	// MaxQueueBytes, unless zero, lowers the limit of each queue to each peer.
+	MaxQueueBytes int
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -105,9 +109,8 @@ func NewTCP(options TCPOptions) *TCP {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	if options.IdleTimeout == 0 {
-		options.IdleTimeout = defaultIdleTimeout
-	}
+	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
+	options.MaxQueueBytes = cmp.Or(options.MaxQueueBytes, math.MaxInt)
 	network := &TCP{
 		options:         options,
 		peers:           map[identity.NodeID]*peer{options.NodeID: {node: options.NodeID, bootID: options.BootID}},
@@ -194,7 +197,7 @@ func (network *TCP) queueMessage(to identity.NodeID, channel Channel, parts [][]
 		return true
 	}
 	state := network.peers[to]
-	if queues := network.getQueues(state); queues == nil || !queues.pushMessage(channel, parts) {
+	if queues := network.getQueues(state); queues == nil || !queues.pushMessage(channel, parts, network.options.MaxQueueBytes) {
 		network.stats.DroppedMessageCount++
 		return false
 	}
