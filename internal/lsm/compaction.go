@@ -3,6 +3,7 @@ package lsm
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
@@ -13,6 +14,10 @@ const (
 	fanIn = 4
 	// Tables are rewritten for space once this fraction of their bytes is garbage.
 	maxGarbageFraction = 0.3
+
+	// A table lives for about as long as its entries took to arrive. From this duration on, its size
+	// matters more than the CPU time to compress it.
+	longLivedDuration = 30 * time.Minute
 
 	// An erasure compaction precedes the merging of up to this many tables.
 	erasurePriority = 4 * fanIn
@@ -122,6 +127,7 @@ func (compaction *Compaction) mergeTables() error {
 			others = append(others, live)
 		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
 			input.tables = append(input.tables, live)
+			builder.isLongLived = builder.isLongLived || live.file.MaxTimestamp >= getMinTimestamp(compaction.inputs).Add(longLivedDuration)
 		}
 	}
 	if len(others)+len(compaction.inputs) != len(base.tables) {

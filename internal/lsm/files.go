@@ -144,6 +144,8 @@ type tableBuilder struct {
 	gcThreshold hlc.Timestamp
 	// erasedThrough is the watermark of the entries' source.
 	erasedThrough hlc.Timestamp
+	// isLongLived is set if the table is unlikely to be rewritten soon.
+	isLongLived bool
 
 	file   *tableFile
 	writer *table.Writer
@@ -152,7 +154,11 @@ type tableBuilder struct {
 func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 	if builder.file == nil {
 		builder.file = builder.engine.files.allocateFile(builder.erasedThrough)
-		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number); err != nil {
+		compression := table.CompressionFast
+		if builder.isLongLived {
+			compression = table.CompressionSmall
+		}
+		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, compression); err != nil {
 			return err
 		}
 	}

@@ -67,7 +67,7 @@ type benchmarkChannel struct {
 }
 
 func (channel *benchmarkChannel) appendKey(key []byte, kind byte, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(append(key, channel.prefix...), kind), sequence)
+	return binary.BigEndian.AppendUint64(append(append(key, channel.prefix...), 0x14+kind), sequence)
 }
 
 type pendingRow struct {

@@ -135,7 +135,7 @@ type SnapshotWriter struct {
 
 // NewSnapshotWriter does no I/O. The caller ends the writer with Install or Abort.
 func (engine *Engine) NewSnapshotWriter(spec TreeSpec) *SnapshotWriter {
-	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine}}
+	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, isLongLived: true}}
 }
 
 // WriteChunk stores the next chunk of a SnapshotReader. After an error the writer can only be aborted.

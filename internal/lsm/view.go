@@ -37,7 +37,7 @@ func (view *View) findVersion(key []byte, readTimestamp hlc.Timestamp) (newest t
 		return newest, nil
 	}
 	merger := mergerPool.Get().(*merger)
-	merger.bufferCursors, merger.tableCursors = resizeCursors(merger.bufferCursors, 1), resizeCursors(merger.tableCursors, 1)
+	merger.bufferCursors, merger.tableCursors = resizeCursors(merger.bufferCursors, 1), resizeCursors(merger.tableCursors, len(view.tables))
 	merger.keySuccessor = append(append(merger.keySuccessor[:0], key...), 0)
 	span := keyspan.Span{Start: merger.keySuccessor[:len(key)], End: merger.keySuccessor}
 	searchSource := func(cursor entryCursor) {
@@ -55,11 +55,15 @@ func (view *View) findVersion(key []byte, readTimestamp hlc.Timestamp) (newest t
 		merger.bufferCursors[0].open(buffer, span, table.ModeGet)
 		searchSource(&merger.bufferCursors[0])
 	}
+	for index := range view.tables {
+		if source := view.tables[index].file.Table; source.MinTimestamp <= readTimestamp && source.MaxTimestamp >= newest.Timestamp {
+			merger.tableCursors[index].Open(source, span, table.ModeGet)
+		}
+	}
+	table.SeekTogether(merger.tableCursors)
 	for index := len(view.tables) - 1; index >= 0 && merger.err == nil; index-- {
-		source := view.tables[index].file.Table
-		if source.MinTimestamp <= readTimestamp && source.MaxTimestamp >= newest.Timestamp && source.Span.ContainsKey(key) {
-			merger.tableCursors[0].Open(source, span, table.ModeGet)
-			searchSource(&merger.tableCursors[0])
+		if view.tables[index].file.MaxTimestamp >= newest.Timestamp {
+			searchSource(&merger.tableCursors[index])
 		}
 	}
 	return newest, merger.close()

@@ -30,6 +30,15 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
+// Compression selects how hard a writer compresses. Readers need not know it.
+type Compression int
+
+// The levels of compression.
+const (
+	CompressionFast  Compression = minlz.LevelSuperFast
+	CompressionSmall Compression = minlz.LevelFastest // About twice the CPU time, for a tenth fewer bytes.
+)
+
 // blockHandle locates a stored block.
 type blockHandle struct {
 	offset, length int64
@@ -44,10 +53,10 @@ func decodeBlockHandle(data []byte) blockHandle {
 }
 
 // appendStoredBlock appends the stored form of records, which will be at offset in the file.
-func appendStoredBlock(destination, records []byte, offset int64) []byte {
+func appendStoredBlock(destination, records []byte, offset int64, compression Compression) []byte {
 	start := len(destination)
 	destination = slices.Grow(destination, len(records)+blockTrailerBytes+16)
-	if compressed := minlz.TryEncode(destination[start:], records, minlz.LevelFastest); compressed != nil {
+	if compressed := minlz.TryEncode(destination[start:], records, int(compression)); compressed != nil {
 		destination = append(destination[:start+len(compressed)], encodingMinLZ)
 	} else {
 		destination = append(append(destination, records...), encodingRaw)
@@ -168,9 +177,11 @@ func (current *block) findKey(key []byte) int {
 		} else if order > 0 {
 			return high
 		}
-		head := makeHead(key[len(current.prefix):])
+		suffix := key[len(current.prefix):]
+		head := makeHead(suffix)
 		low = findHead(current.heads, head)
-		if low == high || current.heads[low] != head {
+		// A key with the same head starts with a short suffix, unless that ends like padding.
+		if low == high || current.heads[low] != head || len(suffix) == 0 || (len(suffix) <= 8 && suffix[len(suffix)-1] != 0) {
 			return low
 		}
 		if head+1 != 0 {

@@ -101,6 +101,7 @@ func SeekTogether(cursors []Cursor) {
 		for index := range cursors {
 			if child := cursors[index].descent.child; child != nil {
 				child.prefetchSearch()
+				child.markReferenced()
 			}
 		}
 		for index := range cursors {
@@ -221,7 +222,6 @@ func (cursor *Cursor) enterBlock() {
 		entered.endIndex = entered.high
 	}
 	cursor.descent.child = nil
-	child.markReferenced()
 	if len(cursor.path) < cursor.table.height {
 		// The first child whose last key is past the span may start within it.
 		if entered.high = min(entered.high+1, child.getCount()); entered.low < entered.high {
@@ -256,11 +256,11 @@ func (cursor *Cursor) enterNextBlock() bool {
 		}
 		// Bulk reads go to the file, so that they find its corruption while the cache still hides it.
 		child := parent.children[index].Load()
-		if child == nil || cursor.mode == ModeBulk {
-			if child, cursor.err = cursor.readChild(parent.block, index); cursor.err != nil {
-				cursor.path = cursor.path[:0]
-				return false
-			}
+		if child != nil && cursor.mode != ModeBulk {
+			child.markReferenced()
+		} else if child, cursor.err = cursor.readChild(parent.block, index); cursor.err != nil {
+			cursor.path = cursor.path[:0]
+			return false
 		}
 		cursor.descent = parent.makeDescent(child, index)
 		if cursor.isStreaming && parent.low < parent.high {

@@ -79,7 +79,7 @@ func (collector *propertyCollector) addSample(entry *Entry) {
 			collector.Samples[index] = collector.Samples[2*index]
 		}
 		collector.Samples = collector.Samples[:maxSampleCount/2]
-		collector.sampleStride = max(2*collector.sampleStride, collector.RawBytes/maxSampleCount)
+		collector.sampleStride = collector.RawBytes / (maxSampleCount / 2)
 	}
 	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.Timestamp})
 	// Long keys are sampled less often, so that samples stay a small part of the table.

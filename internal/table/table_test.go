@@ -24,7 +24,7 @@ func newTestStore(cacheBytes int64) (*Store, *memfs.FS) {
 }
 
 func writeTable(t testing.TB, store *Store, number Number, entries []Entry) *Table {
-	writer, err := store.CreateTable(number)
+	writer, err := store.CreateTable(number, []Compression{CompressionSmall, CompressionFast}[number%2])
 	require.NoError(t, err)
 	for index := range entries {
 		if err := writer.Add(&entries[index]); err != nil {
@@ -193,13 +193,13 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 // FuzzTable gives the blocks valid checksums, so that the input reaches the decoders behind them.
 func FuzzTable(f *testing.F) {
 	data := (&Entry{Key: []byte("key"), Value: []byte("value"), Timestamp: 1}).AppendRecord(nil)
-	handle := blockHandle{0, int64(len(appendStoredBlock(nil, data, 0)))}
+	handle := blockHandle{0, int64(len(appendStoredBlock(nil, data, 0, CompressionFast)))}
 	f.Add(data, (&Entry{Key: []byte("key"), Value: appendFilter(handle.appendTo(nil), []uint64{hashKey([]byte("key"))}), Timestamp: 1}).AppendRecord(nil), uint8(1))
 	f.Add(binary.AppendUvarint(nil, 1<<40), data, uint8(2))
 	f.Fuzz(func(t *testing.T, data, index []byte, height uint8) {
-		contents := appendStoredBlock(nil, data, 0)
+		contents := appendStoredBlock(nil, data, 0, CompressionFast)
 		end := footer{samples: blockHandle{0, int64(len(contents))}, height: int(height % 4)}
-		contents = appendStoredBlock(contents, index, end.samples.length)
+		contents = appendStoredBlock(contents, index, end.samples.length, CompressionFast)
 		end.root = blockHandle{end.samples.length, int64(len(contents)) - end.samples.length}
 		store, fileSystem := newTestStore(1 << 20)
 		file, err := fileSystem.Create(testPath)

@@ -55,23 +55,24 @@ var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
 type Writer struct {
 	// writerBuffers is nil once the writer has ended.
 	*writerBuffers
-	store     *Store
-	number    Number
-	file      env.File
-	collector propertyCollector
-	height    int
+	store       *Store
+	number      Number
+	file        env.File
+	collector   propertyCollector
+	height      int
+	compression Compression
 
 	writtenBytes, syncedBytes int64
 	err                       error
 }
 
 // CreateTable starts a table. The caller ends it with Finish or Abort.
-func (store *Store) CreateTable(number Number) (*Writer, error) {
+func (store *Store) CreateTable(number Number, compression Compression) (*Writer, error) {
 	file, err := store.files.fs.Create(store.files.getPath(number))
 	if err != nil {
 		return nil, fmt.Errorf("create table %d: %w", number, err)
 	}
-	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file}, nil
+	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file, compression: compression}, nil
 }
 
 // Add appends entry, which must sort after the previous one.
@@ -110,7 +111,7 @@ func (writer *Writer) storeBlock(records []byte) blockHandle {
 	}
 	start := len(writer.pending)
 	offset := writer.writtenBytes + int64(start)
-	writer.pending = appendStoredBlock(writer.pending, records, offset)
+	writer.pending = appendStoredBlock(writer.pending, records, offset, writer.compression)
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
 
