@@ -34,6 +34,9 @@ func (clock *Clock) SetReference(median Timestamp) {
 	clock.referenceOrigin = median.Add(-clock.source.GetMonotonicTime())
 }
 
+// HasReference reports whether SetReference was called. Until then a wrong wall time goes unnoticed.
+func (clock *Clock) HasReference() bool { return clock.referenceOrigin != 0 }
+
 // GetPhysicalTime returns the local wall time, or the reference if the two disagree.
 func (clock *Clock) GetPhysicalTime() Timestamp {
 	wall := FromTime(clock.source.GetWallTime())

@@ -340,6 +340,9 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	roundTrip := arrivalTime - message.echoTime - message.holdDelay
 	if message.holdDelay >= 0 && roundTrip >= 0 && roundTrip <= monitor.options.Clock.GetMaxOffset()/2 {
 		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
+		if !monitor.options.Clock.HasReference() {
+			monitor.updateClockReference()
+		}
 	}
 	if wasSilent {
 		monitor.sendHeartbeat(state, false)

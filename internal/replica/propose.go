@@ -77,6 +77,10 @@ func (replica *Replica) checkLeader() *pb.Error {
 	if !replica.verification.isVerified {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
+	// One timestamp from a clock that is hours ahead would end the history and expire every request.
+	if !replica.host.Clock.HasReference() {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has not yet compared its clock with its peers'")
+	}
 	return nil
 }
 
@@ -116,6 +120,10 @@ func (replica *Replica) proposeBatch() {
 	leadership := replica.leadership
 	isNeeded := len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp
 	if !isNeeded || leadership.transferTarget != 0 {
+		return
+	}
+	if !replica.host.Clock.HasReference() {
+		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
 		return
 	}
 	data := replica.finishEntry()

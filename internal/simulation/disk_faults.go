@@ -11,6 +11,10 @@ import (
 // maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
 const maxDamagedCount = 2
 
+func (fault Fault) damagesDisk() bool {
+	return fault == FaultCorruption || fault == FaultOldDisk || fault == FaultEmptyDisk
+}
+
 func isLogFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/log") }
 
 // interceptOperation calls onMatch in a random later file operation of target, which then fails

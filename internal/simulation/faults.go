@@ -77,7 +77,7 @@ func (cluster *cluster) scheduleFault() {
 // injectFaultSoon sometimes follows an event on target, such as an election, with a fault there.
 // Most protocol bugs need a fault within a few round trips of a state change.
 func (cluster *cluster) injectFaultSoon(target *machine, probability float64) {
-	if cluster.isFaultPhase() && cluster.random.Float64() < probability {
+	if cluster.isFaultPhase() && cluster.getTime() >= cluster.warmUpDuration && cluster.random.Float64() < probability {
 		cluster.world.Schedule(drawDuration(cluster.random, 20*time.Microsecond, 20*time.Millisecond), func() { cluster.injectFault(target) })
 	}
 }
@@ -161,6 +161,9 @@ func injectStalledTasks(target *machine, duration time.Duration) {
 func injectClockJump(target *machine, duration time.Duration) {
 	random := target.cluster.random
 	offset := drawDuration(random, 50*time.Millisecond, 20*time.Second) * drawElement[time.Duration](random, -1, 1)
+	if target.index == 0 && random.IntN(2) == 0 {
+		offset *= 1000 // Hours. The peers outvote one clock, but would follow several.
+	}
 	target.cluster.printEvent("the clock of node %d is off by %v", target.id, offset)
 	target.setClockOffset(offset)
 	target.cluster.scheduleEnd(duration, target.resetClock)

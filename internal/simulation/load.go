@@ -33,7 +33,7 @@ func (cluster *cluster) startLoad() {
 func (cluster *cluster) scheduleCalls() {
 	burstSize := drawElement(cluster.random, 1, 1, 2, 6)
 	cluster.world.Schedule(drawInterval(cluster.random, cluster.callInterval*time.Duration(burstSize)), func() {
-		if cluster.getTime() < cluster.loadDuration {
+		if cluster.isFaultPhase() {
 			for range burstSize {
 				cluster.world.Schedule(drawDuration(cluster.random, time.Microsecond, 5*time.Millisecond), cluster.startRandomCall)
 			}
@@ -57,7 +57,7 @@ func (cluster *cluster) startRandomCall() {
 	}
 	client.runWrite(write, source, func(failure *pb.Error) {
 		// A call right after an acknowledgement tests the guarantees that follow from it.
-		if failure == nil && len(write.Mutations) > 0 && cluster.getTime() < cluster.loadDuration {
+		if failure == nil && len(write.Mutations) > 0 && cluster.isFaultPhase() {
 			cluster.followWrite(drawElement(cluster.random, write.Mutations...).Key)
 		}
 	})

@@ -169,7 +169,7 @@ func (machine *machine) start() {
 	config := node.Config{
 		Identity: node.Identity{ClusterID: clusterID, NodeID: machine.id}, Seed: machine.seed,
 		Address: machine.getAddress(), DataDirectory: dataDirectory, Budgets: &cluster.budgets,
-		History: cluster.historyDuration, ErasureDeadline: cluster.erasureDeadline,
+		History: cluster.historyDuration, ErasureDeadline: cluster.erasureDeadline, RecoveryTimeout: cluster.recoveryTimeout,
 		Tuning: directory.Tuning{RepairDelay: cluster.repairDelay, DisableBalancing: !cluster.isBalancing},
 		Loop:   process, Executor: process, FS: machine.disk, Clock: clock,
 		Transport: process.NewTransport(machine.id, machine.getAddress(), clock),

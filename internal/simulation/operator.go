@@ -12,12 +12,14 @@ import (
 type action string
 
 const (
-	actionSplit    action = "split"
-	actionMove     action = "move"
-	actionTransfer action = "transfer"
+	actionSplit        action = "split"
+	actionMove         action = "move"
+	actionTransfer     action = "transfer"
+	actionDrain        action = "drain"
+	actionDecommission action = "decommission"
 )
 
-var allActions = []action{actionSplit, actionMove, actionTransfer}
+var allActions = []action{actionSplit, actionMove, actionMove, actionTransfer, actionDrain, actionDecommission}
 
 // maxSplitCount bounds the shards, and so the cost, of a run.
 const maxSplitCount = 3
@@ -61,7 +63,32 @@ func (cluster *cluster) runOperatorAction(gateway *node.Node) {
 	case actionTransfer:
 		cluster.printEvent("ACTION transfer shard %d to node %d", shard.Id, member)
 		gateway.Directory.TransferLeader(shard.GetShardID(), member, done)
+	case actionDrain:
+		cluster.restartGracefully(cluster.findMachine(member))
+	case actionDecommission:
+		// One is always possible without leaving fewer than five nodes.
+		if cluster.machineCount > founderCount && !cluster.hasDecommissioned {
+			cluster.hasDecommissioned = true
+			cluster.printEvent("ACTION decommission node %d", member)
+			gateway.Directory.SetNodeState(&pb.SetNodeStateRequest{NodeId: uint32(member), State: pb.NodeState_NODE_STATE_DECOMMISSIONING}, done)
+		}
 	}
+}
+
+// restartGracefully is SIGTERM and a restart. target may be nil.
+func (cluster *cluster) restartGracefully(target *machine) {
+	if target == nil || target.node == nil {
+		return
+	}
+	cluster.printEvent("ACTION drain node %d", target.id)
+	drained := target.node
+	drained.Loop.Post(func() {
+		drained.Directory.Drain(true, func(*pb.Error) {
+			if target.node == drained {
+				target.kill(drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond))
+			}
+		})
+	})
 }
 
 // declareDestroyed tells the directory that the disk of id no longer exists, until it accepts that.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/store"
@@ -19,7 +20,8 @@ const (
 // parameters are one run's settings. Each seed enables only some of the faults and features, so
 // that the enabled ones occur often enough to interact.
 type parameters struct {
-	loadDuration, callInterval time.Duration
+	// warmUpDuration is the time for which the cluster forms without load or faults.
+	warmUpDuration, loadDuration, callInterval time.Duration
 	// faultInterval and actionInterval are the mean times between faults and between operator actions.
 	faultInterval, actionInterval time.Duration
 	faults                        []Fault
@@ -28,8 +30,10 @@ type parameters struct {
 	machineCount, shardCount, keyCount int
 	budgets                            store.Budgets
 	historyDuration, erasureDeadline   time.Duration
-	repairDelay                        time.Duration
-	isBalancing                        bool
+	// recoveryTimeout is set only if no disk is damaged, because it is unsafe otherwise.
+	recoveryTimeout time.Duration
+	repairDelay     time.Duration
+	isBalancing     bool
 	// clockResolution above a nanosecond makes different leaders choose equal timestamps.
 	clockResolution time.Duration
 	// clockSkew bounds the permanent offset of each machine's clock.
@@ -44,12 +48,13 @@ type parameters struct {
 
 func drawParameters(random *rand.Rand, faults []Fault) parameters {
 	drawn := parameters{
-		loadDuration: drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
-		faults:       faults,
-		actions:      drawSubset(random, allActions),
-		machineCount: drawElement(random, 5, 5, 5, 6, 6, 7, 8),
-		shardCount:   drawElement(random, 1, 2, 2, 3),
-		keyCount:     drawElement(random, 6, 16, 40),
+		loadDuration:   drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
+		warmUpDuration: drawElement(random, 0, 300*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond),
+		faults:         faults,
+		actions:        drawSubset(random, allActions),
+		machineCount:   drawElement(random, 5, 5, 5, 6, 6, 7, 8),
+		shardCount:     drawElement(random, 1, 2, 2, 3),
+		keyCount:       drawElement(random, 6, 16, 40),
 		budgets: store.Budgets{
 			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
 			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
@@ -79,6 +84,9 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 	}
 	if faults == nil {
 		drawn.faults = drawSubset(random, ListFaults())
+	}
+	if !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
+		drawn.recoveryTimeout = drawElement(random, 0, 0, 100*time.Millisecond)
 	}
 	return drawn
 }

@@ -54,8 +54,9 @@ type cluster struct {
 	// last could delay a request or move a clock.
 	duplicationEnd, delayEnd time.Duration
 	// damaged are the nodes whose disk was lost, corrupted or replaced by an old copy.
-	damaged    map[identity.NodeID]bool
-	splitCount int
+	damaged           map[identity.NodeID]bool
+	splitCount        int
+	hasDecommissioned bool
 	// stopEvent is the last event in which a node reported a fatal error.
 	stopEvent uint64
 }
@@ -64,6 +65,7 @@ type cluster struct {
 func Run(options Options) Result {
 	cluster := newCluster(options)
 	cluster.printEvent("parameters: %+v", cluster.parameters)
+	cluster.runFor(cluster.warmUpDuration)
 	cluster.startLoad()
 	cluster.scheduleFault()
 	cluster.scheduleOperatorAction()
@@ -80,7 +82,7 @@ func newCluster(options Options) *cluster {
 		history: newHistory(), observed: newObservations(),
 	}
 	cluster.parameters = drawParameters(cluster.random, options.Faults)
-	cluster.faultsEnd = cluster.loadDuration
+	cluster.faultsEnd = cluster.warmUpDuration + cluster.loadDuration
 	cluster.startMachines()
 	cluster.scheduleInspection()
 	return cluster

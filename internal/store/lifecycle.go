@@ -51,9 +51,6 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			return
 		}
 		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
-		if store.hasForgottenShards && machine.GetState().HighestTimestamp <= store.recoveredTimestamp {
-			verification = replica.Verification{}
-		}
 		if !parent.IsLeader() {
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}

@@ -71,11 +71,9 @@ type Store struct {
 	shardsByID map[identity.ShardID]*localShard
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
-	// hasForgottenShards is set if the log had records of a shard with no checkpoint at startup. If a
-	// split at or below recoveredTimestamp creates that shard again, it has lost its votes.
+	// hasForgottenShards is set if the log had records of a shard with no checkpoint at startup. The
+	// manifest was then rolled back, and a split may create that shard again without its votes.
 	hasForgottenShards bool
-	// recoveredTimestamp is the highest timestamp that the log held at startup.
-	recoveredTimestamp hlc.Timestamp
 	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
 	earlyVotes map[identity.ShardID]replica.Message
 
@@ -186,19 +184,23 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		}
 	}
 	for _, machine := range machines {
-		local, err := store.openReplica(machine)
-		if err != nil {
+		if _, err := store.openReplica(machine); err != nil {
 			return err
 		}
-		store.recoveredTimestamp = max(store.recoveredTimestamp, local.replica.GetHighestLogTimestamp())
 	}
-	store.hasForgottenShards = len(store.log.FinishRecovery()) > 0
+	store.hasForgottenShards = slices.ContainsFunc(store.log.FinishRecovery(), func(key raftlog.GroupKey) bool {
+		return store.shardsByID[key.ShardID] == nil && !store.engine.IsRemoved(key.ShardID, key.ReplicaID)
+	})
 	return nil
 }
 
 func (store *Store) startRecoveredReplicas() {
 	for local := range store.listReplicas() {
-		store.startReplica(local, local.replica.GetStartupVerification(), 0)
+		verification := local.replica.GetStartupVerification()
+		if store.hasForgottenShards {
+			verification = replica.Verification{}
+		}
+		store.startReplica(local, verification, 0)
 	}
 	store.runMaintenance()
 }
