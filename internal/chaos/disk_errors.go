@@ -18,8 +18,9 @@ func init() {
 		{Name: "corrupt-table", Summary: "A corrupt table is detected, never served, and rebuilt from peers", Run: runCorruptTable},
 		{Name: "corrupt-log", Summary: "A corrupt log is detected, never served, and refilled from peers", Run: runCorruptLog},
 		{Name: "full-disk", Summary: "A full disk refuses puts, while reads, purges and reclamation go on", Run: runFullDisk},
+		{Name: "slow-disks", Summary: "Leaders are elected even if every sync on every node takes seconds", Run: runSlowDisks},
 	} {
-		scenario.HasShortForm = true
+		scenario.HasShortForm = scenario.Name != "slow-disks"
 		registerScenario(scenario)
 	}
 }
@@ -217,4 +218,29 @@ func runFullDisk(harness *Harness) {
 	harness.GetFaults(leader).CapacityBytes.Store(1)
 	exhausted := harness.MeasureLoad(selectSize(harness, 5*time.Second, time.Second))
 	harness.ExpectAtMost("exhausted_failed_read_count", float64(exhausted.GetLatency("read").ErrorCount), 0)
+}
+
+func runSlowDisks(harness *Harness) {
+	const syncDelay = 2 * time.Second
+	config := harness.NewClusterConfig()
+	config.Load.Rate, config.ClientTimeout = 200, recoveryTimeout
+	harness.StartClusterWithLoad(config)
+	for _, node := range harness.Cluster.Nodes {
+		harness.GetFaults(node).SyncDelay.Store(int64(syncDelay))
+	}
+	harness.Sleep(2 * syncDelay)
+	leader, _ := harness.FindLeader(probeKey)
+	harness.PrintProgress("killing node %d", leader.ID)
+	harness.KillNodes(leader)
+	startTime := time.Now()
+	harness.putProbe("after an election")
+	harness.RecordMetric("election_seconds", time.Since(startTime).Seconds())
+
+	harness.PrintProgress("rebooting all nodes")
+	harness.KillNodes(harness.Cluster.Nodes...)
+	harness.RequireNoError(harness.Cluster.RemoveWitnesses(), "remove the witnesses")
+	startTime = time.Now()
+	harness.LaunchNodes(harness.Cluster.Nodes...)
+	harness.expectProbe("after an election")
+	harness.RecordMetric("recovery_election_seconds", time.Since(startTime).Seconds())
 }

@@ -68,7 +68,8 @@ func injectTwoFailures(harness *Harness, round int, leader, other *local.Node) {
 
 func (fault failover) runRounds(harness *Harness) {
 	config := harness.newBenchmarkConfig()
-	harness.startLoadAt(config.Load, failoverLoadShare*harness.startClusterAtPeak(config))
+	rate := failoverLoadShare * harness.startClusterAtPeak(config)
+	harness.startLoadAt(config.Load, rate)
 	before := harness.MeasureLoad(selectSize(harness, 3*time.Second, 200*time.Millisecond))
 	harness.RecordMetric("no_fault_rows_per_second", before.RowsPerSecond)
 	harness.RecordMetric("no_fault_longest_write_ms", before.LongestWriteMs)
@@ -87,6 +88,8 @@ func (fault failover) runRounds(harness *Harness) {
 		after := window.Stop()
 		harness.ExpectTimedAtMost(fmt.Sprintf("fault_%d_longest_write_ms", round+1), during.LongestWriteMs, fault.limitMs)
 		harness.ExpectTimedAtMost(fmt.Sprintf("return_%d_longest_write_ms", round+1), after.LongestWriteMs, fault.limitMs)
+		harness.ExpectTimedAtLeast(fmt.Sprintf("round_%d_share_of_offered_rows", round+1),
+			float64(during.RowCount+after.RowCount)/(during.Seconds+after.Seconds)/rate, 0.9)
 		harness.ExpectNoErrors(during)
 		harness.ExpectNoErrors(after)
 	}

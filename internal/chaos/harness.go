@@ -159,10 +159,12 @@ func (harness *Harness) MeasureLoad(duration time.Duration) workload.Measurement
 	return window.Stop()
 }
 
-// ExpectNoErrors fails the run if a call in measurement failed.
+// ExpectNoErrors fails the run if a call in measurement failed or, except in a short run, if it has no rows.
 func (harness *Harness) ExpectNoErrors(measurement workload.Measurement) {
 	if measurement.ErrorCount > 0 {
 		harness.ReportFailure("%d calls failed; the last error is: %s", measurement.ErrorCount, measurement.LastError)
+	} else if measurement.RowCount == 0 && !harness.IsShort {
+		harness.ReportFailure("no row was acknowledged in a window of %.1f s", measurement.Seconds)
 	}
 }
 

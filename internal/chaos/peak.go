@@ -34,6 +34,9 @@ func (harness *Harness) startClusterAtPeak(config ClusterConfig) (peakRate float
 		peakRate = harness.MeasureLoad(5 * time.Second).RowsPerSecond
 		harness.closeRunner()
 	}
+	if peakRate < 1 {
+		harness.Abort("the cluster acknowledged %.1f rows/s under saturating load", peakRate)
+	}
 	harness.RecordMetric("peak_rows_per_second", peakRate)
 	return peakRate
 }

@@ -188,8 +188,9 @@ func (run *promotion) assertBacklog(bufferBytes int) {
 	harness := run.harness
 	for _, follower := range run.followers {
 		counters := harness.GetNodeStatus(follower).Counters
-		if counters["store_engine_tombstone_count"] > 0 || counters["store_engine_flushed_bytes"] > float64(bufferBytes)/100 {
-			harness.Abort("node %d has applied part of the backlog, or flushed: %v", follower.ID, counters)
+		if counters["store_engine_tombstone_count"] > 0 || counters["store_engine_buffer_bytes"] < float64(bufferBytes)*0.8 {
+			harness.Abort("node %d has %v tombstones and %v buffered bytes, expected 0 and about %d", follower.ID,
+				counters["store_engine_tombstone_count"], counters["store_engine_buffer_bytes"], bufferBytes)
 		}
 		// Its log must hold the backlog before the leader dies.
 		harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)

@@ -35,7 +35,9 @@ func (entry *version) isVisible(readTimestamp uint64) bool {
 // keyHistory is everything that was written to one key.
 type keyHistory struct {
 	// versions is sorted by timestamp.
-	versions  []version
+	versions []version
+	// initial is the first backing array of versions. It saves a cache miss for most keys.
+	initial   [1]version
 	uncertain []uncertainMutation
 }
 
@@ -105,6 +107,7 @@ func (checker *Checker) getOrCreateKey(key string) *keyHistory {
 	history, exists := checker.keys.Get(key)
 	if !exists {
 		history = &keyHistory{}
+		history.versions = history.initial[:0]
 		checker.keys.Set(key, history)
 	}
 	return history
