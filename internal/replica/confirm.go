@@ -6,13 +6,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-const (
-	// broadcastInterval is how many rounds pass between rounds that go to every follower. The
-	// others go only to the followers that answered first then.
-	broadcastInterval = 32
-	// confirmationRetryDelay is how long a round waits before it is sent to every follower again.
-	confirmationRetryDelay = 20 * time.Millisecond
-)
+// confirmationRetryDelay is how long a round waits for the prompt followers before it goes to all.
+const confirmationRetryDelay = 20 * time.Millisecond
 
 // confirmationState proves, for latest reads, that no later term had begun when they arrived.
 // It relies on no clock: a majority answers a message that was sent after the reads arrived.
@@ -21,8 +16,6 @@ type confirmationState struct {
 	rounds  []confirmationRound
 	// lastRound numbers the rounds of this term.
 	lastRound uint64
-	// broadcastRound is the last round sent to every follower.
-	broadcastRound uint64
 }
 
 type confirmationRound struct {
@@ -62,29 +55,23 @@ func (replica *Replica) startConfirmation() {
 	confirmation.lastRound++
 	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
-	hasFastQuorum := replica.hasQuorumOf(func(follower *follower) bool { return follower.isFastest })
-	replica.sendConfirmation(!hasFastQuorum || confirmation.lastRound%broadcastInterval == 0)
+	replica.sendConfirmation()
 	replica.completeRounds()
 }
 
 // repeatConfirmation sends the unanswered round to every follower.
 func (replica *Replica) repeatConfirmation() {
-	for _, follower := range replica.leadership.followers {
-		follower.isFastest = false
-	}
+	replica.leadership.hasLazyFollowers = false
 	if len(replica.leadership.confirmation.rounds) > 0 {
-		replica.sendConfirmation(true)
+		replica.sendConfirmation()
 	}
 }
 
-func (replica *Replica) sendConfirmation(isBroadcast bool) {
+func (replica *Replica) sendConfirmation() {
 	leadership := replica.leadership
 	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
-	if isBroadcast {
-		leadership.confirmation.broadcastRound = message.Nonce
-	}
 	for _, follower := range leadership.followers {
-		if isBroadcast || follower.isFastest {
+		if leadership.isPrompt(follower) {
 			replica.sendMessage(follower.id, &message)
 		}
 	}
@@ -121,11 +108,6 @@ func (replica *Replica) completeRounds() {
 		if !replica.hasQuorumOf(func(follower *follower) bool { return follower.confirmedRound >= round.number }) {
 			return
 		}
-		if round.number == confirmation.broadcastRound {
-			for _, follower := range leadership.followers {
-				follower.isFastest = follower.confirmedRound >= round.number
-			}
-		}
 		confirmation.rounds[0] = confirmationRound{}
 		confirmation.rounds = confirmation.rounds[1:]
 		for _, read := range round.reads {
@@ -140,6 +122,12 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 		replica.requestTick()
 	}
 	if confirmation.isOverdue(now, confirmationRetryDelay) {
+		round := confirmation.rounds[0]
+		for _, follower := range replica.leadership.followers {
+			if follower.isNeighbor && follower.confirmedRound < round.number {
+				replica.host.latencies.markIfSlow(follower.id.GetNode(), now-round.startTime, now)
+			}
+		}
 		replica.repeatConfirmation()
 	}
 }

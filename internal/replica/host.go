@@ -78,8 +78,9 @@ type Stats struct {
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
 type Host struct {
 	HostOptions
-	stats   Stats
-	encoder encoder
+	stats     Stats
+	encoder   encoder
+	latencies peerLatencies
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -127,7 +128,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options}
+	host := &Host{HostOptions: options, latencies: peerLatencies{slowUntil: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
@@ -155,7 +156,12 @@ func (host *Host) SetDiskFull(isFull bool) { host.isDiskFull = isFull }
 
 // SendMessage sends message to the node of message.To.
 func (host *Host) SendMessage(message *Message) {
-	host.Transport.Send(message.To.GetNode(), transport.ChannelReplica, host.encoder.encodeMessage(message)...)
+	node, parts := message.To.GetNode(), host.encoder.encodeMessage(message)
+	if message.hasFlag(flagLazy) {
+		host.Transport.SendLazy(node, transport.ChannelReplica, parts...)
+	} else {
+		host.Transport.Send(node, transport.ChannelReplica, parts...)
+	}
 }
 
 // markChanged makes the replica process its proposals, reads and Raft output in this cycle.

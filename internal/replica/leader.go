@@ -39,6 +39,8 @@ type leadership struct {
 	urgentIndex uint64
 	// isUrgent asks to raise urgentIndex to the end of the log in this cycle.
 	isUrgent bool
+	// hasLazyFollowers is set while the leader's neighbors are enough for a prompt majority.
+	hasLazyFollowers bool
 
 	confirmation     confirmationState
 	transferTarget   identity.ReplicaID
@@ -63,9 +65,9 @@ type follower struct {
 	// liveTime is the last tick at which its node was live.
 	liveTime       time.Duration
 	confirmedRound uint64
-	// isFastest is true if it was in the first majority to confirm a round that went to all.
-	isFastest bool
-	marker    marker
+	isNeighbor     bool
+	sample         latencySample
+	marker         marker
 }
 
 func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
@@ -120,6 +122,7 @@ func (replica *Replica) updateFollowers() {
 		}
 	}
 	replica.leadership.followers = followers
+	replica.findNeighbors()
 }
 
 func (replica *Replica) recordFollowerResponse(message *Message) {
@@ -133,20 +136,26 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 	follower.isReplicating = response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	if follower.isReplicating && response.GetIndex() > follower.matchIndex {
 		follower.matchIndex, follower.progressTime = response.GetIndex(), replica.host.Loop.GetMonotonicTime()
+		replica.finishSample(follower, follower.progressTime)
 	}
 }
 
-// shouldSendAppend drops the appends that only carry a commit index. They are half of Raft's messages.
-func (replica *Replica) shouldSendAppend(message *raftpb.Message) bool {
-	follower := replica.leadership.findFollower(identity.ReplicaID(message.GetTo()))
-	if follower == nil {
-		return true
+// sendAppend drops the appends that only carry a commit index, which are half of Raft's messages.
+func (replica *Replica) sendAppend(raftMessage *raftpb.Message) {
+	to, lastIndex := identity.ReplicaID(raftMessage.GetTo()), raftMessage.GetIndex()+uint64(len(raftMessage.Entries))
+	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
+	if follower := replica.leadership.findFollower(to); follower != nil {
+		if len(raftMessage.Entries) == 0 && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
+			return
+		}
+		follower.sentCommitIndex = min(raftMessage.GetCommit(), lastIndex)
+		if !replica.leadership.isPrompt(follower) {
+			message.flags = flagLazy
+		} else if follower.sample.index == 0 && lastIndex > follower.matchIndex {
+			follower.sample = latencySample{lastIndex, replica.host.Loop.GetMonotonicTime()}
+		}
 	}
-	if len(message.Entries) == 0 && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
-		return false
-	}
-	follower.sentCommitIndex = min(message.GetCommit(), message.GetIndex()+uint64(len(message.Entries)))
-	return true
+	replica.sendMessage(to, &message)
 }
 
 // raiseUrgentIndex serves a request for urgency. The cycle's proposals must be in the log.
@@ -196,6 +205,7 @@ func (replica *Replica) tickLeader(now time.Duration) {
 		isLive := replica.isLive(follower.id)
 		if isLive {
 			follower.liveTime = now
+			replica.checkSample(follower, now)
 		}
 		if isCurrent || !isLive {
 			follower.progressTime = now

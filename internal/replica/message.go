@@ -52,20 +52,19 @@ const (
 )
 
 // messageFlags qualify a Message.
-type messageFlags uint8
+type messageFlags uint16
 
 const (
-	flagVerified    messageFlags = 1 << iota // The sender is verified.
-	flagIntact                               // The sender has lost no state.
-	flagLeader                               // The sender leads.
-	flagRecovery                             // The vote request belongs to a recovery election.
-	flagForced                               // The recovery may proceed without some voters.
-	flagNeedsMarker                          // The probe also asks the leader for a marker.
-	flagDiskFull                             // The sender's disk has no space for puts.
-	flagReject                               // Encodes Raft.Reject.
-
-	// flagNeedsSnapshot, on KindApplied, says that the sender's log lacks the receiver's entry.
-	flagNeedsSnapshot = flagNeedsMarker
+	flagVerified      messageFlags = 1 << iota // The sender is verified.
+	flagIntact                                 // The sender has lost no state.
+	flagLeader                                 // The sender leads.
+	flagRecovery                               // The vote request belongs to a recovery election.
+	flagForced                                 // The recovery may proceed without some voters.
+	flagNeedsMarker                            // The probe also asks the leader for a marker.
+	flagDiskFull                               // The sender's disk has no space for puts.
+	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
+	flagReject                                 // Encodes Raft.Reject.
+	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
 )
 
 // Message goes from one replica of a shard to another.
@@ -94,8 +93,8 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if raftMessage.GetReject() {
 		flags |= flagReject
 	}
-	header := append(encoder.header[:0], byte(message.Kind), byte(flags))
-	header = appendNumbers(header, uint64(message.Shard), uint64(message.From), uint64(message.To), message.Index)
+	header := append(encoder.header[:0], byte(message.Kind))
+	header = appendNumbers(header, uint64(flags), uint64(message.Shard), uint64(message.From), uint64(message.To), message.Index)
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
 	if message.Kind != KindRaft {
@@ -155,14 +154,15 @@ func (decoder *decoder) readBytes(length uint64) []byte {
 
 // DecodeMessage parses payload. Entry data in the result aliases payload.
 func DecodeMessage(payload []byte) (Message, error) {
-	if len(payload) < 2 {
+	if len(payload) == 0 {
 		return Message{}, errTruncatedMessage
 	}
-	message := Message{Kind: MessageKind(payload[0]), flags: messageFlags(payload[1])}
+	message := Message{Kind: MessageKind(payload[0])}
 	if message.Kind == 0 || message.Kind >= kindLimit {
 		return Message{}, fmt.Errorf("replica message has unknown kind %d", message.Kind)
 	}
-	decoder := decoder{remaining: payload[2:]}
+	decoder := decoder{remaining: payload[1:]}
+	message.flags = messageFlags(decoder.readNumber())
 	message.Shard = identity.ShardID(decoder.readNumber())
 	message.From = identity.ReplicaID(decoder.readNumber())
 	message.To = identity.ReplicaID(decoder.readNumber())

@@ -15,13 +15,15 @@ func (replica *Replica) processChanges() {
 	if replica.leadership == nil {
 		return
 	}
+	now := replica.host.Loop.GetMonotonicTime()
+	replica.choosePromptFollowers(now)
 	replica.proposeBatch()
 	replica.processReady()
 	if replica.leadership != nil {
 		replica.processMarkers()
 		replica.raiseUrgentIndex()
 		replica.requestTick()
-		replica.advanceMembership(replica.host.Loop.GetMonotonicTime())
+		replica.advanceMembership(now)
 	}
 	if replica.leadership != nil {
 		replica.startConfirmation()
@@ -55,9 +57,7 @@ func (replica *Replica) processReady() {
 		case raftpb.MsgSnap:
 			replica.host.Listener.OnSnapshotNeeded(replica, identity.ReplicaID(message.GetTo()))
 		case raftpb.MsgApp:
-			if replica.shouldSendAppend(message) {
-				replica.sendRaftMessage(message)
-			}
+			replica.sendAppend(message)
 		default:
 			replica.sendRaftMessage(message)
 		}
@@ -89,13 +89,19 @@ func (replica *Replica) deliverAfterSync(messages []*raftpb.Message) {
 	if replica.isClosed {
 		return
 	}
-	for _, message := range messages {
+	for index, message := range messages {
 		if message.GetTo() == uint64(replica.id) {
 			replica.stepRaft(message)
-		} else {
+		} else if index+1 == len(messages) || !isSuperseded(message, messages[index+1]) {
 			replica.sendRaftMessage(message)
 		}
 	}
+}
+
+// isSuperseded reports whether next acknowledges everything that message does.
+func isSuperseded(message, next *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && next.GetType() == raftpb.MsgAppResp && !message.GetReject() && !next.GetReject() &&
+		message.GetTo() == next.GetTo() && message.GetTerm() == next.GetTerm() && message.GetIndex() <= next.GetIndex()
 }
 
 func (replica *Replica) stepRaft(message *raftpb.Message) {
@@ -111,6 +117,8 @@ func (replica *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
 	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
 	if raftMessage.GetType() == raftpb.MsgVote && replica.isRecoveryTerm(raftMessage.GetTerm()) {
 		message.flags = flagRecovery
+	} else if replica.isLazy && raftMessage.GetType() == raftpb.MsgAppResp && !raftMessage.GetReject() {
+		message.flags = flagLazy
 	}
 	replica.sendMessage(identity.ReplicaID(raftMessage.GetTo()), &message)
 }
@@ -207,6 +215,8 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 	switch message.Raft.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		replica.recordFollowerResponse(message)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		replica.isLazy = message.hasFlag(flagLazy)
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		replica.observeCandidate(message)
 	case raftpb.MsgTimeoutNow:

@@ -55,6 +55,9 @@ type Replica struct {
 	apply        applyState
 	checkpoint   checkpointState
 
+	// isLazy is set if the leader's last append was lazy.
+	isLazy bool
+
 	queueMembership uint8
 	isClosed        bool
 	// taskCount counts applies and checkpoints in flight. onStopped runs when it reaches zero.
