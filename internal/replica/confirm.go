@@ -125,7 +125,7 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 		round := confirmation.rounds[0]
 		for _, follower := range replica.leadership.followers {
 			if follower.isNeighbor && follower.confirmedRound < round.number {
-				replica.host.latencies.markIfSlow(follower.id.GetNode(), now-round.startTime, now)
+				replica.host.latencies.recordOverdue(follower.id.GetNode(), now-round.startTime)
 			}
 		}
 		replica.repeatConfirmation()

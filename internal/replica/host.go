@@ -128,7 +128,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options, latencies: peerLatencies{slowUntil: make(map[identity.NodeID]time.Duration)}}
+	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads

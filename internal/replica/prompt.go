@@ -18,20 +18,19 @@ import (
 // neighbor is slow or down. See journal/prompt-followers.md.
 
 const (
-	// A node is slow if an acknowledgement takes slowLatencyFactor times the mean of all peers,
-	// plus slowLatencyMargin. Each such acknowledgement marks it for slowPeerDuration.
-	slowLatencyFactor = 2
-	slowLatencyMargin = 5 * time.Millisecond
-	slowPeerDuration  = 500 * time.Millisecond
-	// meanLatencyWeight is the number of recent samples that the mean follows.
-	meanLatencyWeight = 1024
+	// A peer is slow while its mean latency exceeds slowLatencyFactor times the mean of all peers
+	// by slowLatencyMargin.
+	slowLatencyFactor = 1.5
+	slowLatencyMargin = 2 * time.Millisecond
+	// The weights are the numbers of recent samples that the means follow.
+	peerLatencyWeight, overallLatencyWeight = 16, 256
 )
 
-// peerLatencies tracks how fast a node's peers acknowledge prompt appends.
+// peerLatencies tracks how fast a node's peers acknowledge prompt appends. A slow peer still gets
+// them, so its recovery is noticed.
 type peerLatencies struct {
-	mean time.Duration
-	// slowUntil has an element for each peer that has ever been slow.
-	slowUntil map[identity.NodeID]time.Duration
+	overallMean time.Duration
+	peerMeans   map[identity.NodeID]time.Duration
 }
 
 // latencySample times one prompt append to a follower. Its index is zero if there is none.
@@ -40,28 +39,41 @@ type latencySample struct {
 	sendTime time.Duration
 }
 
-func (latencies *peerLatencies) markIfSlow(node identity.NodeID, latency, now time.Duration) {
-	if latency > slowLatencyFactor*latencies.mean+slowLatencyMargin {
-		latencies.slowUntil[node] = now + slowPeerDuration
+func (latencies *peerLatencies) getLimit() time.Duration {
+	return time.Duration(slowLatencyFactor*float64(latencies.overallMean)) + slowLatencyMargin
+}
+
+func (latencies *peerLatencies) isSlow(node identity.NodeID) bool {
+	return latencies.peerMeans[node] > latencies.getLimit()
+}
+
+// recordLatency bounds each sample, so that a long pause is soon forgotten and one slow peer does
+// not raise the overall mean to its own level.
+func (latencies *peerLatencies) recordLatency(node identity.NodeID, latency time.Duration) {
+	limit, peerMean := latencies.getLimit(), latencies.peerMeans[node]
+	latencies.peerMeans[node] = peerMean + (min(latency, 4*limit)-peerMean)/peerLatencyWeight
+	latencies.overallMean += (min(latency, limit) - latencies.overallMean) / overallLatencyWeight
+}
+
+// recordOverdue marks node as slow at once if it has left a message unanswered for too long.
+func (latencies *peerLatencies) recordOverdue(node identity.NodeID, delay time.Duration) {
+	if limit := latencies.getLimit(); delay > 4*limit {
+		latencies.peerMeans[node] = 2 * limit
 	}
 }
 
 // finishSample ends the follower's sample if its match index has reached it.
 func (replica *Replica) finishSample(follower *follower, now time.Duration) {
-	if follower.sample.index == 0 || follower.matchIndex < follower.sample.index {
-		return
+	if follower.sample.index != 0 && follower.matchIndex >= follower.sample.index {
+		replica.host.latencies.recordLatency(follower.id.GetNode(), now-follower.sample.sendTime)
+		follower.sample = latencySample{}
 	}
-	latencies, latency := &replica.host.latencies, now-follower.sample.sendTime
-	follower.sample = latencySample{}
-	latencies.markIfSlow(follower.id.GetNode(), latency, now)
-	// The bound keeps one slow peer from raising the mean to its own level.
-	latencies.mean += (min(latency, latencies.mean+slowLatencyMargin) - latencies.mean) / meanLatencyWeight
 }
 
-// checkSample marks a follower whose acknowledgement is overdue.
+// checkSample notices a follower whose acknowledgement is overdue.
 func (replica *Replica) checkSample(follower *follower, now time.Duration) {
 	if follower.sample.index != 0 {
-		replica.host.latencies.markIfSlow(follower.id.GetNode(), now-follower.sample.sendTime, now)
+		replica.host.latencies.recordOverdue(follower.id.GetNode(), now-follower.sample.sendTime)
 	}
 }
 
@@ -88,11 +100,11 @@ func (replica *Replica) findNeighbors() {
 }
 
 // choosePromptFollowers decides, for one cycle, whether the neighbors are enough.
-func (replica *Replica) choosePromptFollowers(now time.Duration) {
+func (replica *Replica) choosePromptFollowers() {
 	leadership := replica.leadership
 	isSteady := leadership.isReady && !leadership.isUrgent && leadership.urgentIndex < replica.state.AppliedIndex && leadership.transferTarget == 0
 	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
-		return follower.isNeighbor && follower.isVerified && now >= replica.host.latencies.slowUntil[follower.id.GetNode()] && replica.isLive(follower.id)
+		return follower.isNeighbor && follower.isVerified && !replica.host.latencies.isSlow(follower.id.GetNode()) && replica.isLive(follower.id)
 	})
 }
 

@@ -41,7 +41,7 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 	if failure == nil {
 		failure = replica.checkDiskSpace(request)
 	}
-	if host := replica.host; failure == nil && (host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused) {
+	if host := replica.host; failure == nil && replica.shardID != identity.DirectoryShardID && (host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused) {
 		host.stats.RefusedRequests++
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
 	}
@@ -117,17 +117,18 @@ func (replica *Replica) addProposal(added proposal, previousSize int) {
 
 // proposeBatch turns the batched commands into an entry. Raft's output must have been processed.
 func (replica *Replica) proposeBatch() {
-	leadership := replica.leadership
-	isNeeded := len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp
-	if !isNeeded || leadership.transferTarget != 0 {
-		return
-	}
-	if !replica.host.Clock.HasReference() {
+	switch {
+	case !replica.hasProposal():
+	case !replica.host.Clock.HasReference():
 		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
-		return
+	default:
+		replica.stepProposal(&raftpb.Entry{Data: replica.finishEntry()})
 	}
-	data := replica.finishEntry()
-	replica.stepProposal(&raftpb.Entry{Data: data})
+}
+
+func (replica *Replica) hasProposal() bool {
+	leadership := replica.leadership
+	return leadership.transferTarget == 0 && (len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp)
 }
 
 // finishEntry stamps the batch, registers its proposals and returns the entry's data.

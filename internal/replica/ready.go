@@ -15,15 +15,16 @@ func (replica *Replica) processChanges() {
 	if replica.leadership == nil {
 		return
 	}
-	now := replica.host.Loop.GetMonotonicTime()
-	replica.choosePromptFollowers(now)
-	replica.proposeBatch()
-	replica.processReady()
+	if replica.hasProposal() || len(replica.leadership.confirmation.arrived) > 0 {
+		replica.choosePromptFollowers()
+		replica.proposeBatch()
+		replica.processReady()
+	}
 	if replica.leadership != nil {
 		replica.processMarkers()
 		replica.raiseUrgentIndex()
 		replica.requestTick()
-		replica.advanceMembership(now)
+		replica.advanceMembership(replica.host.Loop.GetMonotonicTime())
 	}
 	if replica.leadership != nil {
 		replica.startConfirmation()
@@ -176,7 +177,9 @@ func (replica *Replica) HandleMessage(message *Message) {
 		return
 	}
 	// The handlers below read the term and the role, which must reflect every stepped message.
-	replica.processReady()
+	if replica.queueMembership&replica.host.changedReplicas.membershipBit != 0 {
+		replica.processReady()
+	}
 	if replica.isClosed {
 		return
 	}
