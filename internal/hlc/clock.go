@@ -31,6 +31,10 @@ func (clock *Clock) GetMaxOffset() time.Duration { return clock.maxOffset }
 // SetReference records the current median wall time of this node and its peers. While the local
 // wall time is more than the maximum offset away from it, the clock follows the reference.
 func (clock *Clock) SetReference(median Timestamp) {
+	if !clock.HasReference() {
+		// What was observed so far was checked only against the local wall time.
+		clock.highest = min(clock.highest, median.Add(clock.maxOffset))
+	}
 	clock.referenceOrigin = median.Add(-clock.source.GetMonotonicTime())
 }
 

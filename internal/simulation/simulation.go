@@ -65,6 +65,8 @@ type cluster struct {
 func Run(options Options) Result {
 	cluster := newCluster(options)
 	cluster.printEvent("parameters: %+v", cluster.parameters)
+	cluster.faultsEnd = cluster.warmUpDuration + cluster.loadDuration
+	cluster.startMachines()
 	cluster.runFor(cluster.warmUpDuration)
 	cluster.startLoad()
 	cluster.scheduleFault()
@@ -82,8 +84,6 @@ func newCluster(options Options) *cluster {
 		history: newHistory(), observed: newObservations(),
 	}
 	cluster.parameters = drawParameters(cluster.random, options.Faults)
-	cluster.faultsEnd = cluster.warmUpDuration + cluster.loadDuration
-	cluster.startMachines()
 	cluster.scheduleInspection()
 	return cluster
 }

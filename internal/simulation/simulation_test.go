@@ -3,8 +3,10 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,15 +15,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// defaultSeedCount is enough to reach every counted branch that is not in rareCounts.
+const defaultSeedCount = 300
+
+var rareCounts = []string{"log: torn tails", "replica: commits learned from a peer"}
+
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", 0, "the number of seeds of TestSeeds; 0 selects the fixed set")
+	seedCount   = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestSeeds")
+	maxFailures = flag.Uint64("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
 	faultNames  = flag.String("faults", "", "comma-separated fault kinds that replace each seed's choice")
 	printsTrace = flag.Bool("trace", false, "print the faults, the calls and the nodes' logs")
 )
 
-// maxReportedFailures ends a run of many seeds early.
-const maxReportedFailures = 100
+func getTraceWriter() io.Writer {
+	if *printsTrace {
+		return os.Stdout
+	}
+	return nil
+}
 
 // runSeeds runs count seeds on all cores, reports each failure with the command that repeats it,
 // and returns the sum of their counts.
@@ -32,11 +44,8 @@ func runSeeds(t *testing.T, first, count uint64, faults []Fault) Counts {
 	total := Counts{}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxReportedFailures; offset = startedCount.Add(1) - 1 {
-				options := Options{Seed: first + offset, Faults: faults}
-				if *printsTrace {
-					options.Log = os.Stdout
-				}
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
+				options := Options{Seed: first + offset, Faults: faults, Log: getTraceWriter()}
 				result := Run(options)
 				if result.Err != nil {
 					failureCount.Add(1)
@@ -63,15 +72,22 @@ func formatCommand(options Options) string {
 }
 
 func TestSeeds(t *testing.T) {
-	if *seedCount == 0 {
-		t.Skip("set -seeds")
-	}
 	var faults []Fault
 	for name := range strings.FieldsFuncSeq(*faultNames, func(character rune) bool { return character == ',' }) {
 		require.Contains(t, ListFaults(), Fault(name))
 		faults = append(faults, Fault(name))
 	}
-	t.Logf("counts:\n%v", runSeeds(t, *firstSeed, *seedCount, faults))
+	counts := runSeeds(t, *firstSeed, *seedCount, faults)
+	t.Logf("counts:\n%v", counts)
+	if t.Failed() || faults != nil || *seedCount < defaultSeedCount {
+		return
+	}
+	for name, count := range counts {
+		require.True(t, count > 0 || slices.Contains(rareCounts, name), "no seed reached %q", name)
+	}
+	for _, fault := range ListFaults() {
+		require.Contains(t, counts, "fault: "+string(fault))
+	}
 }
 
 func TestSeedDeterminesTheTrace(t *testing.T) {
