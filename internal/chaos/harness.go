@@ -230,7 +230,7 @@ func (harness *Harness) FinishCluster() {
 	harness.FinishLoad()
 	harness.ComputeDigest(0)
 	harness.closeCluster()
-	if len(harness.result.Failures) == 0 {
+	if len(harness.result.Failures) == 0 && !harness.KeepsFiles {
 		harness.RequireNoError(os.RemoveAll(harness.getClusterDirectory()), "remove the cluster's directory")
 	}
 }

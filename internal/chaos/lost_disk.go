@@ -122,6 +122,7 @@ func runOldDisk(harness *Harness) {
 	harness.KillNodes(victim)
 	startTime := time.Now()
 	harness.RestartNodes(victim)
+	harness.PrintProgress("node %d is verified", victim.ID)
 	harness.expectProbe("three replicas")
 	harness.RecordMetric("unattended_recovery_ms", convertToMilliseconds(time.Since(startTime)))
 

@@ -42,8 +42,9 @@ type Options struct {
 	Rate float64
 	// Duration, if positive, replaces the length of a scenario that repeats its faults.
 	Duration time.Duration
-	// Directory is the parent of the run's directory, which is kept only if the run fails.
-	Directory string
+	// Directory is the parent of the run's directory, which is removed after a pass unless KeepsFiles is set.
+	Directory  string
+	KeepsFiles bool
 	// Progress receives one line per step.
 	Progress io.Writer
 }
@@ -90,7 +91,7 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) (*Resu
 
 	result := harness.result
 	result.Seconds, result.IsPassed = time.Since(harness.startTime).Seconds(), len(result.Failures) == 0
-	if result.IsPassed || errors.Is(ctx.Err(), context.Canceled) {
+	if !options.KeepsFiles && (result.IsPassed || errors.Is(ctx.Err(), context.Canceled)) {
 		return result, os.RemoveAll(directory)
 	}
 	result.Directory = directory
