@@ -96,34 +96,26 @@ func (harness *Harness) waitForExitOrReadiness(node *local.Node) (isReady bool) 
 }
 
 // crashDuringCrossShardPurges slows every sync, so that the steps of two-phase commit are far
-// apart, and kills leaders ever later after the purge is sent. The caller does not retry.
+// apart, and kills leaders ever later within the time that a purge takes. The caller does not retry.
 func (harness *Harness) crashDuringCrossShardPurges() {
-	const syncDelay = 10 * time.Millisecond
 	harness.PrintProgress("killing leaders at successive steps of a cross-shard purge")
 	span := harness.Runner.GetHottestTenant()
+	startTime, outcome := harness.startSlowPurge(harness.Context, span)
+	harness.RequireNoError(<-outcome, "purge across shards")
+	purgeTime, roundCount := time.Since(startTime), selectSize(harness, 36, 6)
+	harness.RecordMetric("slowed_purge_ms", convertToMilliseconds(purgeTime))
 	var unknownCount, acknowledgedCount int
-	for round := range selectSize(harness, 36, 6) {
+	for round := range roundCount {
 		home, homeShard := harness.FindLeader(span.Start)
 		participant, participantShard := harness.FindLeader(span.End)
 		if homeShard.Id == participantShard.Id {
 			harness.Abort("the hottest tenant lies within shard %d", homeShard.Id)
 		}
-		victims := [][]*local.Node{{home}, {participant}, harness.Cluster.Nodes}[round%3]
-		cutoff, err := harness.Client.GetTimestamp(harness.Context, span)
-		harness.RequireNoError(err, "get a cutoff")
-		for _, node := range harness.Cluster.Nodes {
-			harness.GetFaults(node).SyncDelay.Store(int64(syncDelay))
-		}
-
 		ctx, cancel := context.WithCancel(harness.Context)
-		outcome := make(chan error, 1)
-		go func() {
-			_, err := harness.Runner.DeleteRange(ctx, span, cutoff)
-			outcome <- err
-		}()
-		harness.Sleep(time.Duration(round) * selectSize(harness, syncDelay/4, syncDelay))
-		harness.KillNodes(victims...)
+		_, outcome := harness.startSlowPurge(ctx, span)
+		harness.Sleep(purgeTime * 5 / 4 * time.Duration(round) / time.Duration(roundCount))
 		cancel()
+		harness.KillNodes([][]*local.Node{{home}, {participant}, harness.Cluster.Nodes}[round%3]...)
 		if err := <-outcome; err == nil {
 			acknowledgedCount++
 		} else if errors.Is(err, client.ErrOutcomeUnknown) {
@@ -132,6 +124,21 @@ func (harness *Harness) crashDuringCrossShardPurges() {
 		harness.RestoreCluster()
 		harness.VerifyRows(0)
 	}
-	harness.ExpectTimedAtLeast("interrupted_purge_count", float64(unknownCount), 12)
+	harness.ExpectTimedAtLeast("interrupted_purge_count", float64(unknownCount), float64(roundCount/3))
 	harness.RecordMetric("acknowledged_purge_count", float64(acknowledgedCount))
+}
+
+func (harness *Harness) startSlowPurge(ctx context.Context, span client.Span) (time.Time, <-chan error) {
+	const syncDelay = 10 * time.Millisecond
+	cutoff, err := harness.Client.GetTimestamp(ctx, span)
+	harness.RequireNoError(err, "get a cutoff")
+	for _, node := range harness.Cluster.Nodes {
+		harness.GetFaults(node).SyncDelay.Store(int64(syncDelay))
+	}
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := harness.Runner.DeleteRange(ctx, span, cutoff)
+		outcome <- err
+	}()
+	return time.Now(), outcome
 }

@@ -96,10 +96,10 @@ type Log struct {
 	syncedSequence uint64
 	syncedEnd      position
 	// Batches up to requestedSequence are written without a further call.
-	requestedSequence uint64
-	waiters           []syncWaiter
-	isWriting         bool
-	writeStartTime    time.Duration
+	requestedSequence            uint64
+	waiters                      []syncWaiter
+	isWriting                    bool
+	writeStartTime, lastSyncTime time.Duration
 	// isSubmitScheduled is set while a call of submitBatch is due, and until FinishRecovery.
 	isSubmitScheduled bool
 	submitCallback    func()
@@ -217,6 +217,9 @@ func (log *Log) GetSyncDelay() time.Duration {
 	}
 	return log.options.Loop.GetMonotonicTime() - log.writeStartTime
 }
+
+// GetRecentSyncTime returns the duration of the last write, or the age of the one in progress if that is longer.
+func (log *Log) GetRecentSyncTime() time.Duration { return max(log.lastSyncTime, log.GetSyncDelay()) }
 
 // GetStats returns the log's sizes and counters.
 func (log *Log) GetStats() Stats {

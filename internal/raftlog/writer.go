@@ -141,7 +141,8 @@ func (log *Log) finishBatch(batch *batch) {
 		log.reportFailure(batch.err)
 		return
 	}
-	log.stats.SyncTime += log.GetSyncDelay()
+	log.lastSyncTime = log.GetSyncDelay()
+	log.stats.SyncTime += log.lastSyncTime
 	log.markDurable(batch)
 	log.isWriting = false
 	log.notifyWaiters()

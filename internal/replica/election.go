@@ -16,7 +16,12 @@ const (
 	campaignStagger = 25 * time.Millisecond
 	// campaignBackoff is the least time that a campaign gets to finish. It doubles with each attempt.
 	campaignBackoff     = 80 * time.Millisecond
-	maxBackoffDoublings = 4
+	maxBackoffDoublings = 6
+	// electionSyncCount is how many log syncs an election takes in sequence: the candidate's term, the
+	// votes and the first entry, each behind a sync that is already in progress.
+	electionSyncCount = 6
+	// maxElectionSyncTime bounds the delay that one long stall causes after it has ended.
+	maxElectionSyncTime = 30 * time.Second
 	// ineligibleAttemptCount is how many attempts a node that should not lead leaves to the others.
 	ineligibleAttemptCount = 4
 	// leaderQueryInterval bounds how often a follower asks whether its leader still leads.
@@ -65,9 +70,20 @@ func (replica *Replica) handleLeaderChange() {
 	replica.host.Listener.OnRouteChanged(replica)
 }
 
+// getElectionSyncTime estimates the time that an election spends on disks. A timeout below it
+// would restart every election before it ends.
+func (replica *Replica) getElectionSyncTime() time.Duration {
+	return min(electionSyncCount*replica.host.Log.GetRecentSyncTime(), maxElectionSyncTime)
+}
+
 func (replica *Replica) getCampaignBackoff() time.Duration {
 	backoff := campaignBackoff << min(replica.election.attemptCount, maxBackoffDoublings)
-	return backoff + time.Duration(replica.host.Random.Int64N(int64(backoff)))
+	backoff += time.Duration(replica.host.Random.Int64N(int64(backoff)))
+	if replica.raft.BasicStatus().RaftState == raft.StateFollower && replica.election.attemptCount < ineligibleAttemptCount &&
+		!replica.host.Liveness.CanLead(replica.host.Node) {
+		return backoff // The next attempt is left to the others, so it disturbs no election.
+	}
+	return backoff + replica.getElectionSyncTime()
 }
 
 // getCampaignStagger orders the voters that may lead, differently for each shard, so that they do

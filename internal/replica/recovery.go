@@ -147,7 +147,7 @@ func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term 
 // startRecoveryElection campaigns for a term above highestTerm, the highest among the voters.
 func (replica *Replica) startRecoveryElection(highestTerm uint64, isForced bool) {
 	recovery := &replica.verification.recovery
-	isRecent := recovery.term != 0 && replica.host.Loop.GetMonotonicTime()-recovery.startTime < 2*recoveryElectionTimeout
+	isRecent := recovery.term != 0 && replica.host.Loop.GetMonotonicTime()-recovery.startTime < 2*recoveryElectionTimeout+replica.getElectionSyncTime()
 	if isRecent || replica.hardState.Term > highestTerm || replica.leadership != nil {
 		return
 	}
@@ -197,7 +197,7 @@ func (replica *Replica) hasRecoveryVote(id identity.ReplicaID) bool {
 
 func (replica *Replica) tickRecoveryElection(now time.Duration) {
 	recovery := &replica.verification.recovery
-	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= recoveryElectionTimeout &&
+	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= recoveryElectionTimeout+replica.getElectionSyncTime() &&
 		replica.state.Descriptor.HasQuorum(replica.hasRecoveryVote) {
 		replica.logger.Warn("recovering without all voters; writes that only the missing voters hold are lost", "term", recovery.term)
 		recovery.isForced = false
