@@ -45,8 +45,6 @@ type call struct {
 	isReverse bool
 	// avoidsLeader sends the call to a follower.
 	avoidsLeader bool
-	// isForwarded is set while the current attempt relies on forwarding to reach the leader.
-	isForwarded  bool
 	timeoutCount uint8
 	replicaNode  identity.NodeID
 	id           writeID
@@ -164,13 +162,12 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 		return named, false
 	}
 	if node == 0 {
-		call.isForwarded = true
 		return client.findResponsiveConnection(nil, 0), false
 	}
-	call.isForwarded = call.attemptTime-call.startTime > forwardingDelay && !client.connections[leader].isUp()
+	isForwarded := node != leader && call.attemptTime-call.startTime > forwardingDelay && !client.connections[leader].isResponsive(call.attemptTime)
 	isLocal := call.operation != operationGetTimestamp && call.replicaNode == 0 &&
 		(call.operation != operationScan || segment.Span.Equal(call.span))
-	return client.connections[node], isLocal && !call.isForwarded
+	return client.connections[node], isLocal && !isForwarded
 }
 
 // handleResponse does not retain response, nor does call.done.
