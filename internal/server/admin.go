@@ -130,7 +130,30 @@ func (server *Server) listRoutes(ctx context.Context, span keyspan.Span) ([]*pb.
 	return callOnLoop(ctx, server, func(done func([]*pb.Route, *pb.Error)) { done(server.node.Routes.List(span), nil) })
 }
 
+// getClusterStatus reports an outage only once a shard is unavailable in two consecutive samples,
+// or the attempts are used up. Nodes answer at different moments, so a single sample can miss the
+// leader of a shard that is just splitting or changing its leader.
 func (server *Server) getClusterStatus(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
+	const maxSampleCount, sampleInterval = 3, 100 * time.Millisecond
+	var wasUnavailable map[uint64]bool
+	for sampleCount := 1; ; sampleCount++ {
+		cluster, err := server.sampleCluster(ctx, request)
+		if err != nil || cluster.IsAvailable || sampleCount == maxSampleCount {
+			return cluster, err
+		}
+		isUnavailable := map[uint64]bool{}
+		for _, shard := range cluster.Shards {
+			id := shard.Route.Shard.Id
+			if isUnavailable[id] = !shard.IsAvailable; isUnavailable[id] && wasUnavailable[id] {
+				return cluster, nil
+			}
+		}
+		wasUnavailable = isUnavailable
+		time.Sleep(sampleInterval)
+	}
+}
+
+func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterStatusRequest) (*pb.ClusterStatus, error) {
 	routes, err := server.listRoutes(ctx, keyspan.Span{})
 	if err != nil {
 		return nil, err

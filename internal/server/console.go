@@ -61,7 +61,9 @@ type consoleState struct {
 	HotShards             []consoleShard   `json:"hot_shards"`
 	Points                []chartPoint     `json:"points"`
 	Purges                []consolePurge   `json:"purges"`
-	PurgeError            string           `json:"purge_error"`
+	// ErasedThrough is the cluster's erasure watermark in Unix milliseconds, or zero.
+	ErasedThrough int64  `json:"erased_through"`
+	PurgeError    string `json:"purge_error"`
 }
 
 type consoleNode struct {
@@ -152,6 +154,11 @@ func (console *console) getState(ctx context.Context) ([]byte, error) {
 	if state.Purges, err = console.server.listConsolePurges(ctx); err != nil {
 		state.PurgeError = err.Error()
 	}
+	erasedThrough, err := readOnLoop(ctx, console.server, console.server.node.Directory.GetErasedThrough)
+	if err != nil {
+		return nil, err
+	}
+	state.ErasedThrough = erasedThrough.ToTime().UnixMilli()
 	console.previous, console.sampleTime = cluster, now
 	console.encodedState, err = json.Marshal(state)
 	return console.encodedState, err

@@ -57,7 +57,7 @@ func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurg
 func summarizeDelay(delay *pb.ErasureDelay) string {
 	switch delay.Reason {
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY:
-		return "history to expire"
+		return "history expiry"
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD:
 		return "a GC hold"
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE:

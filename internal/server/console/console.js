@@ -38,6 +38,8 @@ const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 
 const formatLatency = (seconds) => `${(seconds * 1000).toLocaleString("en-US", { maximumSignificantDigits: 3 })} ms`;
 /** @param {number} milliseconds */
 const formatTime = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");
+/** @param {number} milliseconds */
+const formatDate = (milliseconds) => new Date(milliseconds).toLocaleString("sv-SE");
 
 /** @param {number} byteCount */
 function formatBytes(byteCount) {
@@ -171,8 +173,9 @@ function renderState(state) {
     ["Leader", (shard) => (shard.leader_node_id ? `node ${shard.leader_node_id}` : "none"), "number"],
     ["Size", (shard) => formatBytes(shard.stored_bytes), "number"],
     ["Requests/s", (shard) => formatNumber(shard.request_rate), "number"]]);
+  findElement("#purges h2 span").textContent = state.erased_through ? `Everything deleted up to ${formatDate(state.erased_through)} is erased from every disk.` : "";
   renderTable("purges", state.purges, state.purge_error ? `Purges cannot be listed: ${state.purge_error}` : "No purge has a receipt.", [
-    ["Committed", (purge) => new Date(purge.commit_time).toLocaleString("sv-SE"), "short"],
+    ["Committed", (purge) => formatDate(purge.commit_time), "short"],
     ["Name or ID", (purge) => createElement("span", purge.name ? "" : "short", purge.name || purge.id), "key"],
     ["Spans", (purge) => purge.spans, "key"],
     ["Erasure", describeErasure]]);

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/tuple"
+)
+
+// newSampledNode has served fastCount writes within 1 ms, and slowCount between 10 and 25 ms.
+func newSampledNode(bootID uint64, fastCount, slowCount float64) *pb.NodeStatus {
+	counters := map[string]float64{"request_duration_seconds:write:count": fastCount + slowCount}
+	for _, bound := range durationBounds {
+		counters["request_duration_seconds:write:"+formatBound(bound)] = fastCount*convertBool(bound >= 0.001) + slowCount*convertBool(bound >= 0.025)
+	}
+	return &pb.NodeStatus{BootId: bootID, Counters: counters}
+}
+
+func TestChartPointCoversOnlyTheIntervalAndSkipsRestartedNodes(t *testing.T) {
+	previous := &pb.ClusterStatus{Nodes: []*pb.NodeStatus{newSampledNode(1, 0, 5000), newSampledNode(2, 9000, 0)}}
+	current := &pb.ClusterStatus{Nodes: []*pb.NodeStatus{newSampledNode(1, 980, 5020), newSampledNode(3, 7, 0)}, Directory: &pb.ShardStatus{}}
+	_, point := describeCluster(current, previous, 2*time.Second)
+	require.InDelta(t, 500, point.WriteRate, 1e-9)
+	require.InDelta(t, 0.0175, *point.WriteP99Seconds, 1e-9)
+	require.Nil(t, point.ReadP99Seconds)
+}
+
+func TestDescribeSpan(t *testing.T) {
+	start, end := tuple.GetSpan(tuple.MustPack(12, "general"))
+	require.Equal(t, `tuple (12,"general")`, describeSpan(keyspan.Span{Start: start, End: end}))
+	require.Equal(t, `prefix "acme/"`, describeSpan(keyspan.FromPrefix([]byte("acme/"))))
+	require.Equal(t, `first key → "\xfe\n"`, describeSpan(keyspan.Span{End: []byte("\xfe\n")}))
+}
+
+func TestStatisticsBecomeMetricNames(t *testing.T) {
+	type inner struct{ GCDelay, SyncTime time.Duration }
+	actual := map[string]float64{}
+	visitNumbers("store", reflect.ValueOf(struct {
+		Log        inner
+		IsLeader   bool
+		TableBytes int64
+		Name       string
+	}{inner{0, time.Second / 2}, true, 7, "skipped"}), func(name string, value float64) { actual[name] = value })
+	require.Equal(t, map[string]float64{"store_log_gc_delay_seconds": 0, "store_log_sync_time_seconds": 0.5, "store_is_leader": 1, "store_table_bytes": 7}, actual)
+}
