@@ -59,11 +59,11 @@ func convertPeerLoad(load *directorypb.PeerLoad) placement.LeaderLoad {
 	return placement.LeaderLoad{LeaderCount: float64(load.GetLeaderCount()), RequestRate: float64(load.GetRequestRate())}
 }
 
-// run follows each measurement.
-func (balancer *balancer) run() {
-	shards := slices.DeleteFunc(balancer.options.Store.ListReplicas(), func(replica store.ReplicaInfo) bool {
+// run follows each measurement of leaders, which it may modify.
+func (balancer *balancer) run(leaders []store.ReplicaInfo) {
+	shards := slices.DeleteFunc(leaders, func(replica store.ReplicaInfo) bool {
 		shardID := replica.Descriptor.GetShardID()
-		return !replica.IsLeader || shardID == identity.DirectoryShardID || balancer.splitting[shardID] ||
+		return shardID == identity.DirectoryShardID || balancer.splitting[shardID] ||
 			!balancer.meter.isMeasured(shardID) || placement.IsChanging(replica.Descriptor)
 	})
 	balancer.splitBySize(shards)

@@ -31,8 +31,8 @@ type reporter struct {
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
-	// isBalanceDue is true if usage was measured since the balancer last ran.
-	isBalanceDue        bool
+	// measuredLeaders holds the leaderships of the last measurement, until the balancer has run on them.
+	measuredLeaders     []store.ReplicaInfo
 	isSynced, hasFailed bool
 	// waiters are called after the next complete exchange.
 	waiters []func(*pb.Error)
@@ -49,11 +49,14 @@ func (reporter *reporter) runTick() {
 
 	replicas := reporter.options.Store.ListReplicas()
 	reporter.meter.measure(replicas)
-	reporter.isBalanceDue = true
+	reporter.measuredLeaders = nil
 	for _, replica := range replicas {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
 		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
 			reporter.options.Store.ObserveDescriptor(newest)
+		}
+		if replica.IsLeader {
+			reporter.measuredLeaders = append(reporter.measuredLeaders, replica)
 		}
 	}
 	if !reporter.isInFlight {
@@ -211,8 +214,8 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	}
 	reporter.isSynced = reporter.isSynced || !feed.HasMore
 	reporter.balancer.observeLoads(feed)
-	if reporter.isBalanceDue {
-		reporter.isBalanceDue = false
-		reporter.balancer.run()
+	if leaders := reporter.measuredLeaders; leaders != nil {
+		reporter.measuredLeaders = nil
+		reporter.balancer.run(leaders)
 	}
 }
