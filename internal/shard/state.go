@@ -34,11 +34,17 @@ type State struct {
 	Receipts []*shardpb.Receipt
 }
 
-// GetOldestPrepared returns the lowest timestamp among the prepared writes that overlap span, or zero.
+// GetOldestPrepared returns the lowest timestamp among the prepared writes that overlap span and
+// may commit at or below HighestTimestamp, or zero. That excludes a write that this shard has yet
+// to decide: its commit timestamp is that of a later entry here.
 func (state *State) GetOldestPrepared(span keyspan.Span) hlc.Timestamp {
 	var oldest hlc.Timestamp
 	for _, prepared := range state.Prepared {
-		if timestamp := hlc.Timestamp(prepared.Timestamp); (oldest == 0 || timestamp < oldest) && prepared.Overlaps(span) {
+		timestamp := hlc.Timestamp(prepared.Timestamp)
+		if (oldest != 0 && timestamp >= oldest) || !prepared.Overlaps(span) {
+			continue
+		}
+		if pending := state.FindPending(prepared.GetRequestID()); pending == nil || pending.IsDecided() {
 			oldest = timestamp
 		}
 	}
