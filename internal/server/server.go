@@ -92,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(config.MemoryBytes)
 	}
+	osenv.RaiseTimerSlack()
 	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
 	server.requestBudget.limitBytes = config.MemoryBytes / budgetShare
 	server.responseBudget.limitBytes = config.MemoryBytes / budgetShare

@@ -15,7 +15,7 @@ const (
 	maxThroughputLoss = 0.2
 	// A probe that shows a higher loss raises the loss score, and any other lowers it, so that one
 	// stall changes nothing. The loop is paced below lossScoreLimit.
-	initialLossScore, lossScoreLimit, maxLossScore = 1, 2, 3
+	initialLossScore, lossScoreLimit, maxLossScore = 3, 2, 5
 	// periodsPerBackoffProbe spaces the probes at maxLossScore.
 	periodsPerBackoffProbe = 4
 )

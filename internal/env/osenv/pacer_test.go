@@ -48,7 +48,7 @@ func TestPacerFollowsTheKindOfLoad(t *testing.T) {
 		{"independent callers again", 4000, 4000, 0.95, 0.97},
 		{"light load", 500, 500, 0, 0},
 	} {
-		model.measurePacedShare(10*time.Second, step.pacedRate, step.unpacedRate)
+		model.measurePacedShare(12*time.Second, step.pacedRate, step.unpacedRate)
 		actual := model.measurePacedShare(time.Minute, step.pacedRate, step.unpacedRate)
 		require.GreaterOrEqual(t, actual, step.minShare, step.name)
 		require.LessOrEqual(t, actual, step.maxShare, step.name)

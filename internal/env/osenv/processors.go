@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -61,6 +62,17 @@ func (executor *Executor) AdaptProcessorCount(ctx context.Context) {
 			runtime.GOMAXPROCS(count)
 		}
 	}
+}
+
+// timerSlack is how late the kernel may end a timed wait. Its default is 50 µs.
+const timerSlack = 300 * time.Microsecond
+
+// RaiseTimerSlack applies timerSlack to all current and future threads. While any goroutine runs,
+// the runtime's monitor thread sleeps for 20 µs at a time, and each wake-up costs a virtual machine
+// several microseconds. Call it at startup, because it waits for every thread. It has no effect in
+// a binary that uses cgo.
+func RaiseTimerSlack() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }
 
 func getCPUTime() time.Duration {
