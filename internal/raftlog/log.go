@@ -96,10 +96,12 @@ type Log struct {
 	syncedSequence uint64
 	syncedEnd      position
 	// Batches up to requestedSequence are written without a further call.
-	requestedSequence            uint64
-	waiters                      []syncWaiter
-	isWriting                    bool
-	writeStartTime, lastSyncTime time.Duration
+	requestedSequence uint64
+	waiters           []syncWaiter
+	isWriting         bool
+	writeStartTime    time.Duration
+	// lastSyncDuration is the estimate for the next write, until lastSyncExpiry.
+	lastSyncDuration, lastSyncExpiry time.Duration
 	// isSubmitScheduled is set while a call of submitBatch is due, and until FinishRecovery.
 	isSubmitScheduled bool
 	submitCallback    func()
@@ -218,8 +220,17 @@ func (log *Log) GetSyncDelay() time.Duration {
 	return log.options.Loop.GetMonotonicTime() - log.writeStartTime
 }
 
-// GetRecentSyncTime returns the duration of the last write, or the age of the one in progress if that is longer.
-func (log *Log) GetRecentSyncTime() time.Duration { return max(log.lastSyncTime, log.GetSyncDelay()) }
+// syncDurationLifetime is for how many times its own duration a write predicts the next one.
+const syncDurationLifetime = 8
+
+// EstimateSyncDuration returns how long a write takes at present. Unlike GetSyncDelay, it stays
+// high between the writes of a slow disk.
+func (log *Log) EstimateSyncDuration() time.Duration {
+	if log.options.Loop.GetMonotonicTime() >= log.lastSyncExpiry {
+		return log.GetSyncDelay()
+	}
+	return max(log.lastSyncDuration, log.GetSyncDelay())
+}
 
 // GetStats returns the log's sizes and counters.
 func (log *Log) GetStats() Stats {

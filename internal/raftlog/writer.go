@@ -141,8 +141,9 @@ func (log *Log) finishBatch(batch *batch) {
 		log.reportFailure(batch.err)
 		return
 	}
-	log.lastSyncTime = log.GetSyncDelay()
-	log.stats.SyncTime += log.lastSyncTime
+	log.lastSyncDuration = log.GetSyncDelay()
+	log.lastSyncExpiry = log.writeStartTime + syncDurationLifetime*log.lastSyncDuration
+	log.stats.SyncTime += log.lastSyncDuration
 	log.markDurable(batch)
 	log.isWriting = false
 	log.notifyWaiters()

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -15,13 +17,9 @@ const (
 	// campaignStagger separates the first campaigns of a shard's voters after its leader fails.
 	campaignStagger = 25 * time.Millisecond
 	// campaignBackoff is the least time that a campaign gets to finish. It doubles with each attempt.
-	campaignBackoff     = 80 * time.Millisecond
-	maxBackoffDoublings = 6
-	// electionSyncCount is how many log syncs an election takes in sequence: the candidate's term, the
-	// votes and the first entry, each behind a sync that is already in progress.
-	electionSyncCount = 6
-	// maxElectionSyncTime bounds the delay that one long stall causes after it has ended.
-	maxElectionSyncTime = 30 * time.Second
+	campaignBackoff = 80 * time.Millisecond
+	// maxElectionTimeout bounds that doubling, and the sync duration that a timeout allows for.
+	maxElectionTimeout = 5 * time.Second
 	// ineligibleAttemptCount is how many attempts a node that should not lead leaves to the others.
 	ineligibleAttemptCount = 4
 	// leaderQueryInterval bounds how often a follower asks whether its leader still leads.
@@ -30,8 +28,9 @@ const (
 
 // electionState is a replica's state while it looks for a leader.
 type electionState struct {
-	timer        env.Timer
-	attemptCount int
+	timer env.Timer
+	// attemptCount and recoveryCount count campaigns and recovery elections since the last leader.
+	attemptCount, recoveryCount int
 	// successor is the target of this replica's last leadership transfer, for successorTerm.
 	successor     identity.ReplicaID
 	successorTerm uint64
@@ -58,7 +57,7 @@ func (replica *Replica) handleLeaderChange() {
 	}
 	if replica.leaderID != 0 {
 		replica.cancelCampaign()
-		replica.election.attemptCount = 0
+		replica.election.attemptCount, replica.election.recoveryCount = 0, 0
 		replica.repeatTimestampRequest()
 		// A delayed message from a failed leader must not suppress the election.
 		if !isLeader && !replica.host.Liveness.IsLive(replica.leaderID.GetNode()) {
@@ -70,20 +69,15 @@ func (replica *Replica) handleLeaderChange() {
 	replica.host.Listener.OnRouteChanged(replica)
 }
 
-// getElectionSyncTime estimates the time that an election spends on disks. A timeout below it
-// would restart every election before it ends.
-func (replica *Replica) getElectionSyncTime() time.Duration {
-	return min(electionSyncCount*replica.host.Log.GetRecentSyncTime(), maxElectionSyncTime)
+// scaleElectionTimeout lets an election finish on slow disks. It waits for up to four syncs in
+// sequence, and the voters' disks may be slower than this node's.
+func (replica *Replica) scaleElectionTimeout(timeout time.Duration, attemptCount int) time.Duration {
+	return min(timeout<<min(max(attemptCount, 0), 16), maxElectionTimeout) + 4*min(replica.host.Log.EstimateSyncDuration(), maxElectionTimeout)
 }
 
 func (replica *Replica) getCampaignBackoff() time.Duration {
-	backoff := campaignBackoff << min(replica.election.attemptCount, maxBackoffDoublings)
-	backoff += time.Duration(replica.host.Random.Int64N(int64(backoff)))
-	if replica.raft.BasicStatus().RaftState == raft.StateFollower && replica.election.attemptCount < ineligibleAttemptCount &&
-		!replica.host.Liveness.CanLead(replica.host.Node) {
-		return backoff // The next attempt is left to the others, so it disturbs no election.
-	}
-	return backoff + replica.getElectionSyncTime()
+	backoff := replica.scaleElectionTimeout(campaignBackoff, replica.election.attemptCount)
+	return backoff + time.Duration(replica.host.Random.Int64N(int64(backoff)))
 }
 
 // getCampaignStagger orders the voters that may lead, differently for each shard, so that they do
@@ -127,7 +121,10 @@ func (replica *Replica) startCampaign() {
 	if replica.isClosed || hasLiveLeader || !replica.verification.isVerified {
 		return
 	}
-	isEligible := replica.host.Liveness.CanLead(replica.host.Node) || replica.election.attemptCount >= ineligibleAttemptCount
+	isEligible := replica.host.Liveness.CanLead(replica.host.Node) || replica.election.attemptCount >= ineligibleAttemptCount ||
+		!slices.ContainsFunc(replica.state.Descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
+			return peer.IsVoter() && replica.host.Liveness.CanLead(peer.GetNode())
+		})
 	// Neither call can fail: they step local messages.
 	if isEligible && replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter() {
 		replica.host.stats.Campaigns++

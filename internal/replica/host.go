@@ -72,7 +72,7 @@ type Stats struct {
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
 	Rejoins, WitnessVerifications, TermRequests, Checkpoints                  uint64
-	MembershipChanges, Splits, PeerCommits                                    uint64
+	MembershipChanges, Splits, PeerCommits, EarlyConfigurations               uint64
 }
 
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.

@@ -94,7 +94,10 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *apply
 	current := replica.state.Descriptor
 	if job.entries[0].GetType() == raftpb.EntryConfChangeV2 {
 		replica.host.stats.MembershipChanges++
-		replica.raft.ApplyConfChange(makeConfChange(previous.Replicas, current.Replicas))
+		if replica.earlyDescriptor == nil {
+			replica.raft.ApplyConfChange(makeConfChange(previous.Replicas, current.Replicas))
+		}
+		replica.earlyDescriptor = nil
 		replica.watchPeers(previous, current)
 		if replica.leadership != nil {
 			replica.updateFollowers()
@@ -234,13 +237,7 @@ func (replica *Replica) advanceMembership(now time.Duration) {
 	case learner == nil && descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing:
 		replica.requestTransfer()
 	case learner == nil:
-		var replicas []*pb.ReplicaDescriptor
-		for _, peer := range descriptor.Replicas {
-			if peer.Role != roleOutgoing {
-				replicas = append(replicas, &pb.ReplicaDescriptor{Id: peer.Id})
-			}
-		}
-		replica.proposeReplicas(replicas, ignoreFailure)
+		replica.proposeReplicas(listReplicasAfterJoint(descriptor), ignoreFailure)
 	case !replica.isLive(progress.id):
 		if now-progress.liveTime >= learnerTimeout {
 			replica.removeLearner(ignoreFailure)
@@ -248,6 +245,15 @@ func (replica *Replica) advanceMembership(now time.Duration) {
 	case progress.isVerified && progress.matchIndex >= replica.leadership.tickCommitIndex:
 		replica.enterJointConfiguration(learner, ignoreFailure)
 	}
+}
+
+func listReplicasAfterJoint(joint *pb.ShardDescriptor) (replicas []*pb.ReplicaDescriptor) {
+	for _, peer := range joint.Replicas {
+		if peer.Role != roleOutgoing {
+			replicas = append(replicas, &pb.ReplicaDescriptor{Id: peer.Id})
+		}
+	}
+	return replicas
 }
 
 func (replica *Replica) enterJointConfiguration(learner *pb.ReplicaDescriptor, done func(*pb.Error)) {

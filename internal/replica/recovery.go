@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -55,21 +56,29 @@ func (replica *Replica) handleProbeReply(message *Message) {
 	}
 }
 
-// handleErased stops waiting for an outgoing voter that no longer exists. Its erasure proves that
-// the joint configuration has ended, even if no other replica remembers that commit.
+// handleErased ends the joint configuration early if its outgoing voter no longer exists. That
+// proves the end to be committed, even if no other replica remembers the commit.
 func (replica *Replica) handleErased(message *Message) {
-	if peer := replica.state.Descriptor.FindReplica(message.From.GetNode()); peer.GetReplicaID() == message.From && peer.Role == roleOutgoing {
-		replica.erasedVoter = message.From
+	peer := replica.state.Descriptor.FindReplica(message.From.GetNode())
+	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
+		replica.host.stats.EarlyConfigurations++
+		replica.earlyDescriptor = &pb.ShardDescriptor{Replicas: listReplicasAfterJoint(replica.state.Descriptor)}
+		replica.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
 	}
 	if message.From == replica.leaderID {
 		replica.forgetLeader()
 	}
 }
 
+// getElectorate returns the descriptor whose voters decide an election.
+func (replica *Replica) getElectorate() *pb.ShardDescriptor {
+	return cmp.Or(replica.earlyDescriptor, replica.state.Descriptor)
+}
+
 // hasEveryVoter reports whether isMember holds for this replica's every fellow voter.
 func (replica *Replica) hasEveryVoter(isMember func(identity.ReplicaID) bool) bool {
-	for _, peer := range replica.state.Descriptor.Replicas {
-		if peer.IsVoter() && peer.GetReplicaID() != replica.erasedVoter && !isMember(peer.GetReplicaID()) {
+	for _, peer := range replica.getElectorate().Replicas {
+		if peer.IsVoter() && !isMember(peer.GetReplicaID()) {
 			return false
 		}
 	}
@@ -78,7 +87,7 @@ func (replica *Replica) hasEveryVoter(isMember func(identity.ReplicaID) bool) bo
 
 // evaluateProbe acts if the replies show that too few replicas are verified to admit the others.
 func (replica *Replica) evaluateProbe() {
-	verification, descriptor := &replica.verification, replica.state.Descriptor
+	verification, descriptor := &replica.verification, replica.getElectorate()
 	index, lastTerm := replica.getLastEntry()
 	own := probeReply{replica.id, replica.getStatusFlags(), replica.hardState.Term, index, lastTerm}
 	haveFlags := func(flags messageFlags) func(identity.ReplicaID) bool {
@@ -112,7 +121,7 @@ func (replica *Replica) evaluateProbe() {
 			return
 		}
 		highestTerm = max(highestTerm, reply.term)
-		if peer := descriptor.FindReplica(reply.id.GetNode()); !peer.IsVoter() {
+		if peer := descriptor.FindReplica(reply.id.GetNode()); peer.GetReplicaID() != reply.id || !peer.IsVoter() {
 			continue
 		}
 		if best == nil {
@@ -138,6 +147,7 @@ func (replica *Replica) isRecoveryTerm(term uint64) bool {
 // keeps it from completing an older election that holds a forgotten vote.
 func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term uint64) {
 	replica.restartRejoin()
+	replica.election.recoveryCount++
 	replica.verification.isIntact = false
 	replica.verification.nextProbeTime = replica.host.Loop.GetMonotonicTime() + probeInterval
 	replica.verification.recovery = recoveryState{term: term, candidate: candidate,
@@ -147,7 +157,8 @@ func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term 
 // startRecoveryElection campaigns for a term above highestTerm, the highest among the voters.
 func (replica *Replica) startRecoveryElection(highestTerm uint64, isForced bool) {
 	recovery := &replica.verification.recovery
-	isRecent := recovery.term != 0 && replica.host.Loop.GetMonotonicTime()-recovery.startTime < 2*recoveryElectionTimeout+replica.getElectionSyncTime()
+	isRecent := recovery.term != 0 &&
+		replica.host.Loop.GetMonotonicTime()-recovery.startTime < replica.scaleElectionTimeout(2*recoveryElectionTimeout, replica.election.recoveryCount-1)
 	if isRecent || replica.hardState.Term > highestTerm || replica.leadership != nil {
 		return
 	}
@@ -197,8 +208,8 @@ func (replica *Replica) hasRecoveryVote(id identity.ReplicaID) bool {
 
 func (replica *Replica) tickRecoveryElection(now time.Duration) {
 	recovery := &replica.verification.recovery
-	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= recoveryElectionTimeout+replica.getElectionSyncTime() &&
-		replica.state.Descriptor.HasQuorum(replica.hasRecoveryVote) {
+	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= replica.scaleElectionTimeout(recoveryElectionTimeout, 0) &&
+		replica.getElectorate().HasQuorum(replica.hasRecoveryVote) {
 		replica.logger.Warn("recovering without all voters; writes that only the missing voters hold are lost", "term", recovery.term)
 		recovery.isForced = false
 		replica.releaseRecoveryVotes()
@@ -217,6 +228,7 @@ func (replica *Replica) recordRecoveryWinner(leader identity.ReplicaID, term uin
 	if recovery.term != term || recovery.candidate != leader || recovery.candidateBoot != replica.host.Transport.GetBootID(leader.GetNode()) {
 		return false
 	}
-	recovery.hasWinner = true
+	// While the winner is heard from, its first commit may just be slow.
+	recovery.hasWinner, recovery.startTime = true, replica.host.Loop.GetMonotonicTime()
 	return true
 }

@@ -44,8 +44,8 @@ type Replica struct {
 	highestLogTimestamp hlc.Timestamp
 	// descriptorChangeIndexes are the unapplied splits and membership changes, in log order.
 	descriptorChangeIndexes []uint64
-	// erasedVoter is an outgoing voter that a recovery election does not wait for, or zero.
-	erasedVoter identity.ReplicaID
+	// earlyDescriptor has the replicas of Raft's configuration while that is one step ahead of state.
+	earlyDescriptor *pb.ShardDescriptor
 
 	// leadership is nil unless this replica leads.
 	leadership   *leadership

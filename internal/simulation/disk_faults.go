@@ -55,6 +55,16 @@ func injectCrashInIO(target *machine, duration time.Duration) {
 
 func injectIOError(target *machine, _ time.Duration) { interceptOperation(target, true, func() {}) }
 
+// injectSlowDisk slows the log syncs of target, or of every machine.
+func injectSlowDisk(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	syncDuration := drawDuration(cluster.random, 20*time.Millisecond, 2*time.Second)
+	for _, slow := range drawElement(cluster.random, []*machine{target}, cluster.machines) {
+		slow.setSyncDuration(syncDuration)
+		cluster.scheduleEnd(duration, func() { slow.setSyncDuration(0) })
+	}
+}
+
 // injectFullDisk leaves less free space than the reserve, or none.
 func injectFullDisk(target *machine, duration time.Duration) {
 	disk := target.disk

@@ -29,6 +29,7 @@ const (
 	FaultDroppedChannel Fault = "dropped-channel"
 	FaultReset          Fault = "connection-reset"
 	FaultIOError        Fault = "io-error"
+	FaultSlowDisk       Fault = "slow-disk"
 	FaultFullDisk       Fault = "full-disk"
 	FaultCorruption     Fault = "corruption"
 	FaultOldDisk        Fault = "old-disk"
@@ -53,6 +54,7 @@ func getInjectors() map[Fault]injector {
 		FaultDroppedChannel: injectDroppedChannel,
 		FaultReset:          injectReset,
 		FaultIOError:        injectIOError,
+		FaultSlowDisk:       injectSlowDisk,
 		FaultFullDisk:       injectFullDisk,
 		FaultCorruption:     injectCorruption,
 		FaultOldDisk:        injectOldDisk,

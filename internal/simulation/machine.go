@@ -41,7 +41,9 @@ type machine struct {
 	backup                  *memfs.FS
 	isCorrupt, isRolledBack bool
 	witness                 *raftlog.MemoryWitness
-	clockOffset             time.Duration
+	// syncDuration is the longest time that a log sync takes on a slow disk, or zero.
+	syncDuration time.Duration
+	clockOffset  time.Duration
 
 	// process and node are nil while the machine is down.
 	process *simenv.Process
@@ -98,6 +100,13 @@ func (machine *machine) setClockOffset(offset time.Duration) {
 	machine.clockOffset = offset
 	if machine.process != nil {
 		machine.process.SetClockOffset(offset)
+	}
+}
+
+func (machine *machine) setSyncDuration(duration time.Duration) {
+	machine.syncDuration = duration
+	if machine.process != nil {
+		machine.process.SetTaskLatency(env.TaskLog, simenv.Latency{Min: duration / 4, Max: max(duration, 2*time.Millisecond)})
 	}
 }
 
@@ -164,6 +173,9 @@ func (machine *machine) start() {
 		for class := range env.TaskClassCount {
 			process.SetTaskLatency(class, simenv.Latency{Max: 10 * time.Millisecond, TailProbability: 0.03, TailMax: 150 * time.Millisecond})
 		}
+	}
+	if machine.syncDuration != 0 {
+		machine.setSyncDuration(machine.syncDuration)
 	}
 	clock := hlc.NewClock(coarseClock{process, cluster.clockResolution}, maxClockOffset)
 	config := node.Config{

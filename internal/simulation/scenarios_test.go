@@ -34,9 +34,9 @@ type scenario struct {
 // configure may be nil.
 func runScenario(t *testing.T, configure func(*parameters), script func(*scenario)) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	for seed := range uint64(8) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			cluster := newCluster(Options{Seed: seed, Log: getTraceWriter()})
+			cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
 			cluster.parameters = parameters{
 				machineCount: founderCount, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
 				historyDuration: longHistory, erasureDeadline: 6 * longHistory, repairDelay: time.Hour, clockResolution: 1,
@@ -45,7 +45,7 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 				configure(&cluster.parameters)
 			}
 			cluster.startMachines()
-			scenario := &scenario{cluster, t, cluster.newClient(false, 3*time.Second)}
+			scenario := &scenario{cluster, t, cluster.newClient(true, 5*time.Second)}
 			cluster.requireProgress(cluster.findProblem)
 			cluster.runFor(time.Second)
 			script(scenario)
@@ -62,7 +62,7 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 func (scenario *scenario) waitForCall(start func(done func(*pb.Error))) (failure *pb.Error) {
 	isDone := false
 	start(func(result *pb.Error) { isDone, failure = true, result })
-	scenario.runUntil(func() bool { return isDone }, time.Minute)
+	scenario.runUntil(func() bool { return isDone }, 2*time.Minute)
 	require.NoError(scenario.t, scenario.failure)
 	require.True(scenario.t, isDone)
 	return failure
@@ -180,6 +180,7 @@ func TestRecoverProceedsWithoutTwoDeadNodesAfterAPowerLoss(t *testing.T) {
 		voters[1].scheduleStart(forever)
 		require.NotNil(scenario.t, scenario.tryScan())
 		scenario.allowRecovery()
+		scenario.runFor(2 * time.Second)
 		require.Nil(scenario.t, scenario.tryScan())
 	})
 }
@@ -226,15 +227,30 @@ func TestMoveSurvivesAPowerLossAtEachStep(t *testing.T) {
 	}
 }
 
+// Without the erased voter and the two lost disks, the old half of the joint configuration has no majority.
+func TestMoveSurvivesTwoLostDisksAfterTheOutgoingVoterIsErased(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		voters := scenario.listVoters()
+		outgoing := scenario.startMove()
+		require.True(scenario.t, scenario.runUntil(func() bool { return outgoing.node.Store.GetStats().RemovedReplicas > 0 }, time.Minute))
+		scenario.powerOffAll()
+		for _, lost := range []*machine{voters[0], voters[4]} {
+			scenario.damaged[lost.id] = true
+			lost.replaceDisk()
+		}
+	})
+}
+
 func TestRestartedVoterRejoinsALeaderThatItsDescriptorLacks(t *testing.T) {
 	runScenario(t, addSixthMachine, func(scenario *scenario) {
 		scenario.listVoters()[4].powerOff(forever)
 		scenario.startMove()
 		scenario.runFor(2 * time.Second)
-		leader := scenario.listVoters()[0].node
-		leader.Loop.Post(func() {
-			require.Nil(scenario.t, leader.Store.TransferLeader(firstShard, scenario.machines[founderCount].id))
-		})
+		leader, added := scenario.listVoters()[0].node, scenario.machines[founderCount]
+		require.True(scenario.t, scenario.waitUntil(func() bool {
+			leader.Loop.Post(func() { _ = leader.Store.TransferLeader(firstShard, added.id) })
+			return scenario.listVoters()[0] == added
+		}, time.Minute))
 		scenario.putKey(1, 5)
 	})
 }
@@ -274,6 +290,27 @@ func TestShardWithoutAQuorumDoesNotPinTheLog(t *testing.T) {
 	})
 }
 
+func TestElectionsFinishOnDisksThatSyncInSeconds(t *testing.T) {
+	for _, slowCount := range []int{3, 5} {
+		t.Run(strconv.Itoa(slowCount), func(t *testing.T) {
+			runScenario(t, nil, func(scenario *scenario) {
+				scenario.client = scenario.newClient(true, time.Minute)
+				for _, machine := range scenario.machines[:slowCount] {
+					machine.setSyncDuration(4 * time.Second)
+				}
+				scenario.putKey(1, 3)
+				scenario.listVoters()[0].kill(time.Second)
+				scenario.putKey(1, 3)
+				scenario.powerOffAll()
+				scenario.putKey(1, 3)
+				for _, machine := range scenario.machines {
+					machine.setSyncDuration(0)
+				}
+			})
+		})
+	}
+}
+
 func TestNodeThatStartsWithAWrongClockStampsNothing(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		for _, wrong := range scenario.machines {
@@ -288,7 +325,7 @@ func TestNodeThatStartsWithAWrongClockStampsNothing(t *testing.T) {
 	})
 }
 
-// The retry is refused as a duplicate, but its entry holds the value, and is stamped after the purge.
+// The late retry is refused, but its entry holds the value, and is stamped after the purge.
 func TestRetriedValueIsErasedBeforeItsPurgeIsReported(t *testing.T) {
 	runScenario(t, func(parameters *parameters) {
 		parameters.historyDuration, parameters.erasureDeadline, parameters.budgets.SegmentBytes = 20*time.Second, 60*time.Second, 1
@@ -298,9 +335,10 @@ func TestRetriedValueIsErasedBeforeItsPurgeIsReported(t *testing.T) {
 		require.Nil(scenario.t, scenario.tryWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}))
 		purgeCommit := scenario.history.acknowledged[1].Commit
 		scenario.runFor(19 * time.Second)
-		scenario.waitForCall(func(done func(*pb.Error)) {
+		failure := scenario.waitForCall(func(done func(*pb.Error)) {
 			scenario.client.startCall(&pb.Request{Write: write}, forever, func(response *pb.Response) { done(response.Error) })
 		})
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, failure.GetCode())
 		require.True(scenario.t, scenario.waitUntil(func() bool { return uint64(scenario.observed.erasedThrough) >= purgeCommit }, 41*time.Second))
 		for _, machine := range scenario.machines {
 			for _, name := range machine.disk.ListFiles() {

@@ -18,18 +18,18 @@ import (
 // defaultSeedCount is enough to reach every counted branch that is not in rareCounts.
 const defaultSeedCount = 300
 
-var rareCounts = []string{"log: torn tails", "replica: commits learned from a peer"}
+var rareCounts = []string{"log: torn tails", "replica: commits learned from a peer", "replica: joint configurations ended early"}
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestSeeds")
-	maxFailures = flag.Uint64("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
-	faultNames  = flag.String("faults", "", "comma-separated fault kinds that replace each seed's choice")
-	printsTrace = flag.Bool("trace", false, "print the faults, the calls and the nodes' logs")
+	firstSeed    = flag.Uint64("seed", 1, "the first seed of TestSeeds")
+	seedCount    = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestSeeds")
+	maxFailures  = flag.Uint64("max-failures", 20, "the number of failed seeds after which TestSeeds stops")
+	faultNames   = flag.String("faults", "", "comma-separated fault kinds that replace each seed's choice")
+	printsEvents = flag.Bool("print-events", false, "print the faults, the calls and the nodes' logs")
 )
 
-func getTraceWriter() io.Writer {
-	if *printsTrace {
+func getEventWriter() io.Writer {
+	if *printsEvents {
 		return os.Stdout
 	}
 	return nil
@@ -45,7 +45,7 @@ func runSeeds(t *testing.T, first, count uint64, faults []Fault) Counts {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < *maxFailures; offset = startedCount.Add(1) - 1 {
-				options := Options{Seed: first + offset, Faults: faults, Log: getTraceWriter()}
+				options := Options{Seed: first + offset, Faults: faults, Log: getEventWriter()}
 				result := Run(options)
 				if result.Err != nil {
 					failureCount.Add(1)
@@ -63,7 +63,7 @@ func runSeeds(t *testing.T, first, count uint64, faults []Fault) Counts {
 }
 
 func formatCommand(options Options) string {
-	command := fmt.Sprintf("go test ./internal/simulation -run TestSeeds -v -trace -seeds 1 -seed %d", options.Seed)
+	command := fmt.Sprintf("go test ./internal/simulation -run TestSeeds -v -print-events -seeds 1 -seed %d", options.Seed)
 	separator := " -faults "
 	for _, fault := range options.Faults {
 		command, separator = command+separator+string(fault), ","

@@ -150,8 +150,9 @@ func (store *Store) Close() error {
 	return errors.Join(store.log.Close(), store.engine.Close())
 }
 
-// GetSyncDelay returns the age of the log write in progress.
-func (store *Store) GetSyncDelay() time.Duration { return store.log.GetSyncDelay() }
+// GetSyncDelay returns the age of the log write in progress, or the duration of a recent one if
+// that is longer. Otherwise nodes whose disks are all slow would pass each leadership around.
+func (store *Store) GetSyncDelay() time.Duration { return store.log.EstimateSyncDuration() }
 
 // fail reports the first fatal error.
 func (store *Store) fail(err error) {
