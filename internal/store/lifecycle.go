@@ -134,8 +134,23 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", failed.GetShardID(), "error", err)
 	store.stats.CorruptReplicas++
 	local := store.shardsByID[failed.GetShardID()]
-	local.corruption = err
+	local.corruption, local.peers = err, failed.GetState().Descriptor.Replicas
 	store.discardReplica(local, func() { local.isBusy = false })
+}
+
+// requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle
+// shard would not notice.
+func (store *Store) requestRepairs() {
+	for local := range store.listShards() {
+		if local.corruption == nil || local.isBusy || store.incoming[local.id] != nil {
+			continue
+		}
+		for _, peer := range local.peers {
+			if peer.GetReplicaID() != local.replicaID {
+				store.host.SendMessage(&replica.Message{Kind: replica.KindMissing, Shard: local.id, From: local.replicaID, To: peer.GetReplicaID()})
+			}
+		}
+	}
 }
 
 // ReportStorageError reports an error from a read of machine that the caller ran itself.

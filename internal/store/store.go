@@ -93,6 +93,8 @@ type localShard struct {
 	replica *replica.Replica
 	// corruption is why the shard waits for a snapshot.
 	corruption error
+	// peers are the replicas that a corrupt one knew of when it stopped.
+	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
 	isBusy bool
 
