@@ -12,7 +12,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -252,6 +254,20 @@ func TestRestartedVoterRejoinsALeaderThatItsDescriptorLacks(t *testing.T) {
 			return scenario.listVoters()[0] == added
 		}, time.Minute))
 		scenario.putKey(1, 5)
+	})
+}
+
+func TestCorruptFollowerOfAnIdleShardIsRebuilt(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.putKey(1, 1)
+		scenario.runFor(time.Second)
+		follower := scenario.listVoters()[1].node
+		follower.Loop.Post(func() {
+			follower.Store.WaitForTimestamp(firstShard, keyspan.Span{}, 1, func(machine *shard.Machine, _ *pb.Error) {
+				follower.Store.ReportStorageError(machine, lsm.ErrCorruption)
+			})
+		})
+		require.True(scenario.t, scenario.waitUntil(func() bool { return follower.Store.GetStats().InstalledSnapshots > 0 }, 5*time.Second))
 	})
 }
 

@@ -65,6 +65,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 			local.replica.QueryLeader()
 		}
 	}
+	store.requestRepairs()
 	store.startSnapshots()
 }
 
