@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
@@ -169,4 +171,24 @@ func TestUsersSeeOnlyThePurgesOfTheirSpans(t *testing.T) {
 	user.requireExit(exitPermissionDenied, "purge", "settings")
 	cluster.requireExit(exitSuccess, "purge", "list", "--user", "scraper")
 	cluster.requireExit(exitPermissionDenied, "purge", "settings", "--max-shards", "9", "--user", "scraper")
+}
+
+func TestClientWaitsForErasure(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{Settings: []string{"--history=2s", "--erasure-deadline=4s"}})
+	store, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), Timeout: purgeTestTimeout})
+	require.NoError(t, err)
+	defer store.Close()
+	result, err := store.DeleteRange(t.Context(), client.NewPrefixSpan([]byte("a/")))
+	require.NoError(t, err)
+	purge, err := store.WaitForErasure(t.Context(), result.PurgeID)
+	require.NoError(t, err)
+	require.Equal(t, pb.PurgeState_PURGE_STATE_ERASED, purge.State)
+	require.EqualValues(t, result.Cutoff, purge.Cutoff)
+
+	purge, err = store.GetPurge(t.Context(), "0000000000000001-00000000")
+	require.NoError(t, err)
+	require.Nil(t, purge)
+	_, err = store.WaitForErasure(t.Context(), "malformed")
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// BenchmarkDrainBacklog applies 50,000 range deletes and 256 MiB of writes at random keys.
+// BenchmarkDrainBacklog applies 50,000 range deletes and 256 MiB of writes at random keys, and reads once.
 func BenchmarkDrainBacklog(b *testing.B) {
 	log := generateBacklog(50_000, 21)
 	for _, batchLength := range []int{len(log.entries), 256} {
@@ -23,6 +23,9 @@ func BenchmarkDrainBacklog(b *testing.B) {
 					_, err := node.machines[firstShardID].Apply(log.entries[position:min(position+batchLength, len(log.entries))], false)
 					require.NoError(b, err)
 				}
+				response, err := node.machines[firstShardID].Scan(&pb.ScanRequest{Span: &pb.Span{}, Limit: 50}, log.highest)
+				require.NoError(b, err)
+				require.EqualValues(b, 50, response.GetScan().GetRowCount())
 				require.NoError(b, node.engine.Close())
 			}
 		})
