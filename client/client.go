@@ -121,6 +121,11 @@ func (client *Client) getTime() time.Duration { return time.Since(client.origin)
 
 // waitForResult runs an asynchronous operation and returns its result.
 func waitForResult[Result any](ctx context.Context, client *Client, start func(done func(Result, error))) (Result, error) {
+	return startWaitable(ctx, client, start)()
+}
+
+// startWaitable starts an asynchronous operation, and returns a function that waits for its result.
+func startWaitable[Result any](ctx context.Context, client *Client, start func(done func(Result, error))) func() (Result, error) {
 	var outcome struct {
 		result Result
 		err    error
@@ -130,12 +135,14 @@ func waitForResult[Result any](ctx context.Context, client *Client, start func(d
 		outcome.result, outcome.err = result, err
 		close(finished)
 	})
-	select {
-	case <-finished:
-	case <-ctx.Done():
-		// The monitor ends the call, because only it can tell whether an attempt was sent.
-		client.monitor.requestSweep()
-		<-finished
+	return func() (Result, error) {
+		select {
+		case <-finished:
+		case <-ctx.Done():
+			// The monitor ends the call, because only it can tell whether an attempt was sent.
+			client.monitor.requestSweep()
+			<-finished
+		}
+		return outcome.result, outcome.err
 	}
-	return outcome.result, outcome.err
 }

@@ -26,7 +26,7 @@ const (
 	attemptTimeout = 3 * time.Second
 	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
 	// It exceeds the time for which a node retries a forwarded request.
-	silenceTimeout = 12 * time.Second
+	silenceTimeout = 30 * time.Second
 	pollTimeout    = 250 * time.Millisecond
 	// maxPollCount limits the concurrent polls of single routes.
 	maxPollCount = 128
@@ -176,7 +176,7 @@ func (monitor *monitor) checkAttempt(call *call, node identity.NodeID, now time.
 		return errCallEnded
 	case age < stallTimeout:
 		return nil
-	case age >= attemptTimeout<<call.timeoutCount:
+	case age >= attemptTimeout<<call.timeoutCount+routing.GetTransferTime(len(call.payload)):
 		call.timeoutCount = min(call.timeoutCount+1, 4)
 		return errAttemptTimeout
 	case call.replicaNode != 0 || call.avoidsLeader:

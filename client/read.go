@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -137,29 +138,34 @@ func (client *Client) Scan(ctx context.Context, span Span, options ScanOptions) 
 	return &Scanner{ctx: ctx, client: client, span: span, options: options}
 }
 
-// All yields the rows in order. An error is yielded last, with a zero Row. The rows share buffers
-// as those of a Page do. Another iteration yields the same rows.
+// All yields the rows in order, while it reads the next page. An error is yielded last, with a zero
+// Row. The rows share buffers as those of a Page do. Another iteration yields the same rows.
 func (scanner *Scanner) All() iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		span, limit := scanner.span, scanner.options.Limit
-		for {
-			options := scanner.options
-			options.Limit = limit
-			page, err := scanner.client.ScanPage(scanner.ctx, span, options)
+		ctx, cancel := context.WithCancel(scanner.ctx)
+		defer cancel()
+		options, remainingRowCount := scanner.options, cmp.Or(scanner.options.Limit, math.MaxInt)
+		options.BorrowsRows = false
+		startPage := func(span Span) func() (Page, error) {
+			return startWaitable(ctx, scanner.client, func(done func(Page, error)) { scanner.client.ScanPageAsync(ctx, span, options, done) })
+		}
+		for waitForPage := startPage(scanner.span); waitForPage != nil; {
+			page, err := waitForPage()
 			if err != nil {
 				yield(Row{}, err)
 				return
 			}
-			scanner.options.Timestamp = page.ReadTimestamp
+			scanner.options.Timestamp, waitForPage = page.ReadTimestamp, nil
+			if remainingRowCount -= len(page.Rows); page.HasMore && remainingRowCount > 0 {
+				// Only the first page of an unlimited scan has the default row limit.
+				options.Timestamp, options.Limit = page.ReadTimestamp, remainingRowCount
+				waitForPage = startPage(page.Remaining)
+			}
 			for _, row := range page.Rows {
 				if !yield(row, nil) {
 					return
 				}
 			}
-			if !page.HasMore || (limit > 0 && len(page.Rows) == limit) {
-				return
-			}
-			span, limit = page.Remaining, max(limit-len(page.Rows), 0)
 		}
 	}
 }

@@ -23,6 +23,8 @@ type job struct {
 	isDirectory bool
 	// timeout limits the retries on each shard. Zero means no limit.
 	timeout time.Duration
+	// transferTime extends timeout, and that of each attempt, for a large write.
+	transferTime time.Duration
 	// isCancelled stops the job's calls, whose callbacks then never run.
 	isCancelled bool
 }
@@ -32,7 +34,7 @@ func (job *job) getRoutes() *routing.Cache { return job.coordinator.getRoutes(jo
 func (job *job) getTime() time.Duration { return job.coordinator.options.Loop.GetMonotonicTime() }
 
 func (job *job) hasExpired(startTime time.Duration) bool {
-	return job.timeout != 0 && job.getTime()-startTime >= job.timeout
+	return job.timeout != 0 && job.getTime()-startTime >= job.timeout+job.transferTime
 }
 
 // send makes one attempt on node, and adds the routes of the response to the cache. A transport
@@ -115,7 +117,7 @@ func (call *shardCall) makeAttempt() {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}
-	call.job.send(node, segment.Route, request, attemptTimeout<<call.doublingCount, call.handleResponse)
+	call.job.send(node, segment.Route, request, attemptTimeout<<call.doublingCount+call.job.transferTime, call.handleResponse)
 }
 
 func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {

@@ -60,7 +60,7 @@ func (commit *commit) beginStep(timeout time.Duration) *job {
 	if commit.job != nil {
 		commit.job.isCancelled = true
 	}
-	commit.job = &job{coordinator: commit.led.coordinator, timeout: timeout}
+	commit.job = &job{coordinator: commit.led.coordinator, timeout: timeout, transferTime: routing.GetTransferTime(commit.request.GetBatchBytes())}
 	return commit.job
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -157,4 +159,21 @@ func TestPurgeAndScanOfManyShards(t *testing.T) {
 	require.Len(t, cluster.scanTimestamps(entry), shardCount)
 	cluster.requireSuccess(entry, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: []byte(keys[1]), UnboundedEnd: true}}, Purge: &pb.PurgeOptions{AllowLarge: true}}})
 	require.Len(t, cluster.scanTimestamps(entry), 1)
+}
+
+// TestLargeWriteOutlastsTheUsualTimeouts has a disk on which each step takes longer than a small
+// write's prepare may.
+func TestLargeWriteOutlastsTheUsualTimeouts(t *testing.T) {
+	cluster := startCluster(t, 1, "g")
+	for _, slow := range cluster.nodes {
+		slow.process.SetTaskLatency(env.TaskApply, simenv.Latency{Min: 3500 * time.Millisecond, Max: 3500 * time.Millisecond})
+	}
+	request := newPuts("a", "h", "i", "j")
+	for _, mutation := range request.Write.Mutations[1:] {
+		mutation.Value = make([]byte, pb.MaxValueBytes)
+	}
+	cluster.requireSuccess(cluster.nodes[0], request)
+	for _, each := range cluster.nodes {
+		require.Zero(t, each.Coordinator.GetStats().AbortCount)
+	}
 }

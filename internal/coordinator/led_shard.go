@@ -50,9 +50,19 @@ func (coordinator *Coordinator) observeLeaderState(shardID identity.ShardID, sta
 		}
 		coordinator.ledShards[shardID] = led
 	}
+	var known []*shard.PendingWrite
+	if led.state != nil {
+		known = led.state.Pending
+	}
 	led.state = state
 	for _, pending := range state.Pending {
-		if led.commits[pending.GetRequestID()] == nil {
+		// Both lists are sorted, and share their unchanged records, which need not be read.
+		for len(known) > 0 && known[0] != pending && known[0].GetRequestID().Compare(pending.GetRequestID()) <= 0 {
+			known = known[1:]
+		}
+		if len(known) > 0 && known[0] == pending {
+			known = known[1:]
+		} else if led.commits[pending.GetRequestID()] == nil {
 			led.startCommit(pending)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 // forwardWrite fixes the cutoff if the write has none, and sends it to the leader of its home shard.
 func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
+	job.transferTime = routing.GetTransferTime(write.GetBatchBytes())
 	if len(write.RangeDeletes) == 0 || write.Cutoff != 0 {
 		job.sendWrite(write, write.Cutoff, respond)
 		return

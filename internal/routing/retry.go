@@ -105,6 +105,13 @@ func (retry *Retry) GetFinalError(isWrite bool) *pb.Error {
 	return failure
 }
 
+// GetTransferTime returns what a timeout adds for a write of byteCount bytes. Without it, a large
+// write on a slow network or disk would be repeated before it can finish, and never succeed.
+func GetTransferTime(byteCount int) time.Duration {
+	const minBytesPerSecond = 1 << 20
+	return time.Duration(byteCount) * time.Second / minBytesPerSecond
+}
+
 // IsRouteFailure reports whether another node may succeed where an attempt failed.
 func IsRouteFailure(failure *pb.Error) bool {
 	switch failure.GetCode() {

@@ -34,8 +34,10 @@ func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanReques
 		return nil, err
 	}
 	page := response.Scan
-	result := &pb.ScanResponse{Rows: make([]*pb.Row, 0, page.RowCount), ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan}
-	return result, result.UnmarshalVTUnsafe(page.EncodedRows)
+	result := &pb.ScanResponse{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan}
+	// The encoder copies unknown fields verbatim, so the rows reach the caller without being decoded here.
+	result.ProtoReflect().SetUnknown(page.EncodedRows)
+	return result, nil
 }
 
 func (service *keyValueService) GetTimestamp(ctx context.Context, request *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {
