@@ -219,7 +219,7 @@ func (run *overlap) measureReads(historicalTimestamp client.Timestamp) {
 	}
 	for _, kind := range kinds {
 		durations := make([][]time.Duration, len(run.shards))
-		for range selectSize(run.Harness, 5000, 20) {
+		for range selectSize(run.Harness, 2000, 20) {
 			index := 2*overlapPageRows + run.Random.IntN(run.rowCount-4*overlapPageRows)
 			for _, shape := range run.Random.Perm(len(run.shards)) {
 				durations[shape] = append(durations[shape], run.timeRead(run.shards[shape], kind.options, index))

@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	maxAppendBytes      = 1 << 20
-	maxInflightBytes    = 8 << 20
+	// These sizes also bound the work of one cycle while a follower catches up, on both of the loops.
+	// See journal/catch-up-bursts.md.
+	maxAppendBytes      = 256 << 10
+	maxInflightBytes    = 2 << 20
 	maxInflightMessages = 1024
-	maxApplyingBytes    = 16 << 20
+	maxApplyingBytes    = 4 << 20
 	// quorumCheckTicks is how many Raft ticks pass before a leader that hears no majority steps
 	// down, or abandons a leadership transfer.
 	quorumCheckTicks = 10
