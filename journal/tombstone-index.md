@@ -44,10 +44,12 @@ merges inline, which is also right for a backlog.
 
 ## Result
 
-Engine reads are at most 1.7 times slower at the latest timestamp and 2.0 times at historical ones; the table is in
+Engine reads were at most 1.7 times slower at the latest timestamp and 2.0 times at historical ones (1.8 and 2.1 in a
+second set of runs, on a busier machine); the table is in
 [docs/semantics.md](../docs/semantics.md). That benchmark defeats the usual shortcut on purpose: a version newer than every
 cutoff needs no search at all. Inserting 100,000 tombstones takes 0.07 to 0.3 s in one batch, and 11 to 17 µs each one at
 a time.
 
 Draining 50,000 range deletes with 256 MiB of writes first took 2.9 s. I suspected the index, but it accounted for 0.15 s;
-86% was in the write buffer's B-tree.
+86% was in the write buffer's B-tree. With the redesigned buffer, `BenchmarkDrainBacklog` takes 0.5 to 0.8 s without a read,
+and 1.0 to 2.0 s with the first read, on a machine with a load average of 200.

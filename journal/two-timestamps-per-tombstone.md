@@ -39,3 +39,12 @@ place that compares the two.
   which the other writes, until the timeout. The decision aborts instead, and the client retries with a new ID.
 - The home shard prepares its part in the pending entry and resolves it in the decision. A write over two shards then
   logs 5 commands instead of 7.
+
+## Can the tests fail?
+
+Ten faults were injected into the state machine, one at a time. The scripts in `internal/shard/testdata` caught all ten;
+the random histories caught only those marked with an asterisk.
+
+A tie survives\*; a duplicate prepare is restamped; a late prepare is applied; the last decision wins; a split copies a
+pending write\*; GC ignores prepared writes; GC ignores pending writes; a checkpoint omits deduplication results\*; a
+precondition misses the tombstones of its own apply batch\*; a cross-shard version lacks its request ID.

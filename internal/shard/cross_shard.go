@@ -17,7 +17,7 @@ import (
 func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) *PendingWrite {
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
 	machine.ownRecords()
-	machine.state.Pending = putRecord(machine.state.Pending, pending)
+	putRecord(&machine.state.Pending, &machine.state.pendingIDs, pending)
 	machine.preparePart(request, request.GetHomeKey(), timestamp)
 	return pending
 }
@@ -38,7 +38,7 @@ func (machine *Machine) preparePart(request *pb.WriteRequest, homeKey []byte, ti
 	}
 	if part := shardpb.ClipWrite(request, machine.state.Descriptor.GetKeySpan()); part != nil {
 		machine.ownRecords()
-		machine.state.Prepared = putRecord(machine.state.Prepared, &PreparedWrite{Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp)})
+		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, &PreparedWrite{Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp)})
 	}
 	return timestamp
 }
@@ -69,7 +69,7 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 			machine.addReceipt(pending.Request, timestamp)
 		}
 		machine.ownRecords()
-		machine.state.Pending = putRecord(machine.state.Pending, pending)
+		putRecord(&machine.state.Pending, &machine.state.pendingIDs, pending)
 	}
 	machine.resolvePart(id, hlc.Timestamp(pending.CommitTimestamp))
 	result.Pending = pending
@@ -87,7 +87,7 @@ func (machine *Machine) resolvePart(id tombstone.RequestID, commit hlc.Timestamp
 		machine.installWrite(prepared.Part, commit, id)
 	}
 	machine.ownRecords()
-	machine.state.Prepared = removeRecord(machine.state.Prepared, id)
+	removeRecord(&machine.state.Prepared, &machine.state.preparedIDs, id)
 }
 
 func (machine *Machine) applyFinish(finish *shardpb.Finish) {
@@ -102,5 +102,5 @@ func (machine *Machine) applyFinish(finish *shardpb.Finish) {
 	}
 	machine.results.observeRequest(id, 0).storeResult(id, stored)
 	machine.ownRecords()
-	machine.state.Pending = removeRecord(machine.state.Pending, id)
+	removeRecord(&machine.state.Pending, &machine.state.pendingIDs, id)
 }

@@ -109,5 +109,5 @@ func (state *State) clipTo(span keyspan.Span) *State {
 			clipped.Prepared = append(clipped.Prepared, &PreparedWrite{Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp})
 		}
 	}
-	return &clipped
+	return clipped.indexRecords()
 }

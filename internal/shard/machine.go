@@ -105,7 +105,9 @@ func (machine *Machine) publishState() {
 // ownRecords permits changes in place to state.Pending and state.Prepared.
 func (machine *Machine) ownRecords() {
 	if !machine.ownsRecords {
-		machine.state.Pending, machine.state.Prepared = slices.Clone(machine.state.Pending), slices.Clone(machine.state.Prepared)
+		state := &machine.state
+		state.Pending, state.pendingIDs = slices.Clone(state.Pending), slices.Clone(state.pendingIDs)
+		state.Prepared, state.preparedIDs = slices.Clone(state.Prepared), slices.Clone(state.preparedIDs)
 		machine.ownsRecords = true
 	}
 }
@@ -158,11 +160,12 @@ func checkClusterVersion(version uint32) error {
 }
 
 func importState(metadata *shardpb.Metadata) *State {
-	return &State{
+	state := &State{
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
 	}
+	return state.indexRecords()
 }
 
 func encodeMetadata(state *State, results *resultTable) []byte {

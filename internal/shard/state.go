@@ -30,6 +30,8 @@ type State struct {
 	// Prepared and Pending are sorted by request ID.
 	Prepared []*PreparedWrite
 	Pending  []*PendingWrite
+	// preparedIDs and pendingIDs parallel those lists, so that a search follows no pointers.
+	preparedIDs, pendingIDs []tombstone.RequestID
 	// Receipts are the purges that the directory may not store yet, in commit order.
 	Receipts []*shardpb.Receipt
 }
@@ -53,12 +55,12 @@ func (state *State) GetOldestPrepared(span keyspan.Span) hlc.Timestamp {
 
 // FindPending returns the pending write with the given ID, or nil.
 func (state *State) FindPending(id tombstone.RequestID) *PendingWrite {
-	return findRecord(state.Pending, id)
+	return findRecord(state.Pending, state.pendingIDs, id)
 }
 
 // FindPrepared returns the prepared write with the given ID, or nil.
 func (state *State) FindPrepared(id tombstone.RequestID) *PreparedWrite {
-	return findRecord(state.Prepared, id)
+	return findRecord(state.Prepared, state.preparedIDs, id)
 }
 
 // record is a PendingWrite or PreparedWrite.
@@ -66,33 +68,39 @@ type record interface {
 	GetRequestID() tombstone.RequestID
 }
 
-func searchRecords[Record record](records []Record, id tombstone.RequestID) (position int, isFound bool) {
-	return slices.BinarySearchFunc(records, id, func(candidate Record, id tombstone.RequestID) int {
-		return candidate.GetRequestID().Compare(id)
-	})
+// indexRecords derives preparedIDs and pendingIDs.
+func (state *State) indexRecords() *State {
+	state.preparedIDs, state.pendingIDs = listIDs(state.Prepared), listIDs(state.Pending)
+	return state
 }
 
-func findRecord[Record record](records []Record, id tombstone.RequestID) (found Record) {
-	if position, isFound := searchRecords(records, id); isFound {
+func listIDs[Record record](records []Record) (ids []tombstone.RequestID) {
+	for _, listed := range records {
+		ids = append(ids, listed.GetRequestID())
+	}
+	return ids
+}
+
+func findRecord[Record record](records []Record, ids []tombstone.RequestID, id tombstone.RequestID) (found Record) {
+	if position, isFound := slices.BinarySearchFunc(ids, id, tombstone.RequestID.Compare); isFound {
 		return records[position]
 	}
 	return found
 }
 
 // putRecord inserts or replaces a record in place.
-func putRecord[Record record](records []Record, added Record) []Record {
-	position, isFound := searchRecords(records, added.GetRequestID())
-	if !isFound {
-		return slices.Insert(records, position, added)
+func putRecord[Record record](records *[]Record, ids *[]tombstone.RequestID, added Record) {
+	id := added.GetRequestID()
+	if position, isFound := slices.BinarySearchFunc(*ids, id, tombstone.RequestID.Compare); isFound {
+		(*records)[position] = added
+	} else {
+		*records, *ids = slices.Insert(*records, position, added), slices.Insert(*ids, position, id)
 	}
-	records[position] = added
-	return records
 }
 
 // removeRecord removes a record in place, if it exists.
-func removeRecord[Record record](records []Record, id tombstone.RequestID) []Record {
-	if position, isFound := searchRecords(records, id); isFound {
-		return slices.Delete(records, position, position+1)
+func removeRecord[Record record](records *[]Record, ids *[]tombstone.RequestID, id tombstone.RequestID) {
+	if position, isFound := slices.BinarySearchFunc(*ids, id, tombstone.RequestID.Compare); isFound {
+		*records, *ids = slices.Delete(*records, position, position+1), slices.Delete(*ids, position, position+1)
 	}
-	return records
 }

@@ -23,10 +23,13 @@ type RequestID struct {
 
 // Compare orders IDs by client, sequence and timestamp. The zero ID is the lowest.
 func (id RequestID) Compare(other RequestID) int {
-	return cmp.Or(
-		cmp.Compare(id.ClientID, other.ClientID),
-		cmp.Compare(id.Sequence, other.Sequence),
-		cmp.Compare(id.Timestamp, other.Timestamp))
+	switch {
+	case id.ClientID != other.ClientID:
+		return cmp.Compare(id.ClientID, other.ClientID)
+	case id.Sequence != other.Sequence:
+		return cmp.Compare(id.Sequence, other.Sequence)
+	}
+	return cmp.Compare(id.Timestamp, other.Timestamp)
 }
 
 // Tombstone is one span of a range delete. Cutoff is below Commit.
