@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 	nodeMemoryBytes = 2 << 30
 	shardCount      = 10
 	history         = 30 * time.Second
+	defaultRuns     = "etcd:256,etcd-batched:256,tidemark:2048,etcd@5000,tidemark@5000"
 )
 
 type options struct {
@@ -40,7 +42,7 @@ func main() {
 	switch arguments := os.Args[1:]; {
 	case len(arguments) > 0 && arguments[0] == "etcd":
 		etcdmain.Main(arguments)
-	case len(arguments) > 0 && arguments[0] == "start":
+	case len(arguments) > 0 && (arguments[0] == "start" || arguments[0] == "workload"):
 		os.Exit(cli.Run(arguments, os.Stdin, os.Stdout, os.Stderr))
 	default:
 		if err := runComparison(); err != nil {
@@ -54,11 +56,10 @@ func runComparison() error {
 	config := &options.config
 	// etcd has no delete with a cutoff, and audits would use its slow descending ranges.
 	config.Retention, config.TieShare, config.AuditInterval = 24*time.Hour, 0, 0
-	systems := flag.String("systems", "etcd,etcd-batched,tidemark", "the systems of each round")
+	runs := flag.String("runs", defaultRuns,
+		"the runs of each round, each SYSTEM:CALLS_IN_FLIGHT or SYSTEM@ROWS_PER_SECOND, of etcd, etcd-batched or tidemark")
 	roundCount := flag.Int("rounds", 3, "the number of rounds")
 	flag.StringVar(&config.Profile, "profile", config.Profile, "messaging or ingest")
-	flag.Float64Var(&config.Rate, "rate", 0, "the offered rows per second; 0 keeps --concurrency calls in flight")
-	flag.IntVar(&config.Concurrency, "concurrency", 0, "the most calls in flight; 0 selects the workload's default")
 	flag.IntVar(&config.TenantCount, "tenants", 100, "the number of tenants")
 	flag.Uint64Var(&config.Seed, "seed", 1, "the seed of the first round")
 	flag.DurationVar(&options.schedule.WarmUp, "warm-up", 10*time.Second, "the time under load before the measurement")
@@ -67,21 +68,25 @@ func runComparison() error {
 	flag.IntVar(&options.batchSize, "batch-size", 64, "the most calls in one transaction of etcd-batched")
 	flag.IntVar(&options.extraEtcdThreads, "extra-etcd-threads", 0, "added to each etcd member's share of the cores")
 	flag.Parse()
+	var err error
+	if config.CheckerCommand, err = workload.PrepareProcess("workload", "check"); err != nil {
+		return err
+	}
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer cancel()
 
-	fmt.Printf("%-13s %9s %6s %11s %12s %11s %9s %6s %10s\n",
-		"system", "rows/s", "cores", "rows/s/core", "write_p99_ms", "read_p99_ms", "rows/read", "errors", "violations")
+	fmt.Printf("%-18s %9s %6s %11s %12s %11s %9s %6s %10s\n",
+		"run", "rows/s", "cores", "rows/s/core", "write_p99_ms", "read_p99_ms", "rows/read", "errors", "violations")
 	for range *roundCount {
-		for system := range strings.SplitSeq(*systems, ",") {
-			report, err := runSystem(ctx, system, options)
+		for run := range strings.SplitSeq(*runs, ",") {
+			report, err := measureRun(ctx, run, options)
 			if err != nil {
-				return fmt.Errorf("%s: %w", system, err)
+				return fmt.Errorf("%s: %w", run, err)
 			}
-			fmt.Printf("%-13s %9.0f %6.2f %11.0f %12.1f %11.1f %9.1f %6d %10d\n", system, report.RowsPerSecond, report.ServerCores,
+			fmt.Printf("%-18s %9.0f %6.2f %11.0f %12.1f %11.1f %9.1f %6d %10d\n", run, report.RowsPerSecond, report.ServerCores,
 				report.RowsPerCoreSecond, report.WriteP99Ms, report.ReadP99Ms, report.RowsPerRead, report.ErrorCount, report.ViolationCount)
 			if report.ViolationCount > 0 {
-				return fmt.Errorf("%s: %v", system, report.Check.Violations[0])
+				return fmt.Errorf("%s: %v", run, report.Check.Violations[0])
 			}
 		}
 		config.Seed++
@@ -89,8 +94,19 @@ func runComparison() error {
 	return nil
 }
 
-// runSystem measures a new cluster.
-func runSystem(ctx context.Context, system string, options options) (*workload.Report, error) {
+// measureRun measures a new cluster.
+func measureRun(ctx context.Context, run string, options options) (*workload.Report, error) {
+	system, load, hasRate := strings.Cut(run, "@")
+	var err error
+	if hasRate {
+		options.config.Rate, err = strconv.ParseFloat(load, 64)
+	} else {
+		system, load, _ = strings.Cut(run, ":")
+		options.config.Concurrency, err = strconv.Atoi(load)
+	}
+	if err != nil {
+		return nil, err
+	}
 	directory, err := os.MkdirTemp("", "etcd-comparison-")
 	if err != nil {
 		return nil, err
