@@ -18,7 +18,7 @@ const (
 	// sweepInterval is the period of the work that visits every replica.
 	sweepInterval = 500 * time.Millisecond
 	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
-	leaderQuerySweepCount = 40
+	leaderQuerySweepCount = 120
 	maxCheckpointCount    = 8
 )
 
