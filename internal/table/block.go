@@ -26,6 +26,9 @@ const (
 
 	blockHandleBytes = 12
 	filterBitsPerKey = 10
+
+	headerAndKeyBytes     = 48
+	maxPrefetchedTieCount = 16
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -168,6 +171,11 @@ func (current *block) prefetchSearch() {
 	}
 }
 
+func (current *block) prefetchRecord(index, maxBytes int) {
+	record := current.data[current.offsets[index]:current.offsets[index+1]]
+	prefetch.LoadSlice(record[:min(len(record), maxBytes)])
+}
+
 // findKey returns the index of the first record whose key is at or above key.
 func (current *block) findKey(key []byte) int {
 	low, high := 0, current.getCount()
@@ -188,7 +196,14 @@ func (current *block) findKey(key []byte) int {
 			high = low + findHead(current.heads[low:], head+1)
 		}
 	}
-	for low < high {
+	// Once few records are left, they are loaded together rather than one after another.
+	for isPrefetched := current.heads == nil; low < high; {
+		if !isPrefetched && high-low <= maxPrefetchedTieCount {
+			for index := low; index < high; index++ {
+				current.prefetchRecord(index, headerAndKeyBytes)
+			}
+			isPrefetched = true
+		}
 		if middle := (low + high) / 2; bytes.Compare(current.getKey(middle), key) < 0 {
 			low = middle + 1
 		} else {
@@ -230,8 +245,11 @@ func appendFilter(destination []byte, hashes []uint64) []byte {
 	return destination
 }
 
-// mayContainKey returns true for an empty filter.
-func mayContainKey(filter, key []byte) bool {
+// mayContainKey consults the filter of an index block's child. An empty filter excludes no key.
+func (current *block) mayContainKey(index int, key []byte) bool {
+	var reference Entry
+	reference.DecodeRecord(current.getRecord(index))
+	filter := reference.Value[blockHandleBytes:]
 	if len(filter) < 8 {
 		return true
 	}

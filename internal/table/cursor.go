@@ -12,8 +12,7 @@ import (
 const (
 	bulkWindowBytes = 256 << 10
 	// prefetchBytes is how far ahead of a cursor a cached block's records are prefetched.
-	prefetchBytes     = 1024
-	headerAndKeyBytes = 48
+	prefetchBytes = 1024
 )
 
 // Mode selects how a cursor reads.
@@ -125,6 +124,10 @@ func (cursor *Cursor) selectCachedChild() bool {
 	if parent.low >= parent.high {
 		return false
 	}
+	if cursor.mode == ModeGet && len(cursor.path) == cursor.table.height {
+		parent.prefetchRecord(parent.low, prefetchBytes) // Its filter mostly makes the child unnecessary.
+		return false
+	}
 	child := parent.children[parent.peekIndex(cursor.mode == ModeReverse)].Load()
 	if child != nil {
 		prefetch.LoadValue(child)
@@ -231,9 +234,8 @@ func (cursor *Cursor) enterBlock() {
 		return
 	}
 	if cursor.leaf = entered; entered.low < entered.high {
-		offset := int(child.offsets[entered.peekIndex(isReverse)])
-		prefetch.LoadSlice(child.data[offset:min(offset+headerAndKeyBytes, len(child.data))])
-		if cursor.prefetchOffset = offset; isReverse {
+		child.prefetchRecord(entered.peekIndex(isReverse), headerAndKeyBytes)
+		if cursor.prefetchOffset = int(child.offsets[entered.low]); isReverse {
 			cursor.prefetchOffset = int(child.offsets[entered.high])
 		}
 	}
@@ -252,6 +254,9 @@ func (cursor *Cursor) enterNextBlock() bool {
 		}
 		index := parent.takeIndex(cursor.mode == ModeReverse)
 		if cursor.hiddenCutoff != 0 && cursor.isChildHidden(parent.block, index) {
+			continue
+		}
+		if cursor.mode == ModeGet && len(cursor.path) == cursor.table.height && !parent.mayContainKey(index, cursor.span.Start) {
 			continue
 		}
 		// Bulk reads go to the file, so that they find its corruption while the cache still hides it.
@@ -274,15 +279,11 @@ func (cursor *Cursor) enterNextBlock() bool {
 	return true
 }
 
-// readChild returns nil if the child's filter excludes the key of a get.
 func (cursor *Cursor) readChild(parent *block, index int) (*block, error) {
 	var reference Entry
 	reference.DecodeRecord(parent.getRecord(index))
 	handle, isIndex := decodeBlockHandle(reference.Value), len(cursor.path) < cursor.table.height
-	switch {
-	case cursor.mode == ModeGet && !mayContainKey(reference.Value[blockHandleBytes:], cursor.span.Start):
-		return nil, nil
-	case cursor.mode == ModeBulk && !isIndex:
+	if cursor.mode == ModeBulk && !isIndex {
 		if cursor.bulkBlock == nil {
 			cursor.bulkBlock = &block{}
 		}
