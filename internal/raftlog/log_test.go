@@ -151,7 +151,7 @@ func TestEveryFlippedByteLeavesAnUnverifiedPrefix(t *testing.T) {
 	require.Len(t, names, 2)
 	lastBatchBytes := batchHeaderBytes + 12 + len(expected[0])
 	for fileIndex, name := range names {
-		size := len(original.disk.ReadFile(name))
+		size := int(original.log.segments[fileIndex].length)
 		for offset := range size {
 			harness := newHarness(t, uint64(offset))
 			harness.disk = original.disk.Clone()
@@ -189,12 +189,17 @@ func TestFailedSyncStopsTheLogAndRecoveryRewritesTheTail(t *testing.T) {
 		harness := newHarness(t, seed)
 		group := harness.restart(0)
 		harness.waitUntilIdle()
-		harness.disk.FailAfter(1)
+		harness.disk.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationSync {
+				return syscall.EIO
+			}
+			return nil
+		})
 		group.Append([]*raftpb.Entry{makeEntry(1, 1, "cached")}, HardState{Term: 1}, 0)
 		harness.log.Sync(func() { t.Error("a failed write was acknowledged") })
 		harness.world.RunFor(time.Second)
 		require.ErrorIs(t, harness.failure, syscall.EIO)
-		harness.disk.FailAfter(-1)
+		harness.disk.SetInjector(nil)
 		harness.log.Sync(func() { t.Error("a failed sync was retried") })
 		harness.world.RunFor(time.Second)
 

@@ -51,6 +51,8 @@ type segment struct {
 	// until they are overwritten.
 	own, stale contents
 	staleBytes int64
+	// zeroedBytes is the size to which the file was extended. It belongs to the writing task.
+	zeroedBytes int64
 }
 
 func (segment *segment) addTimestamp(timestamp hlc.Timestamp) {

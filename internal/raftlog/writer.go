@@ -14,6 +14,9 @@ const (
 	maxFreeBufferBytes = 4 << 20
 )
 
+// zeros is the most by which extendFile extends a file.
+var zeros [512 << 10]byte
+
 // batch is one write and sync. It belongs to the writing task from submitBatch to finishBatch.
 type batch struct {
 	segment *segment
@@ -117,7 +120,10 @@ func (log *Log) writeBatch(batch *batch) error {
 	if batch.offset == 0 {
 		err = log.createSegmentFile(batch)
 	} else {
-		err = writeDurably(batch.segment.file, batch.buffer, batch.offset)
+		err = log.extendFile(batch)
+		if err == nil {
+			err = writeDurably(batch.segment.file, batch.buffer, batch.offset)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("write log segment %d at offset %d: %w", batch.segment.header.Number, batch.offset, err)
@@ -126,6 +132,18 @@ func (log *Log) writeBatch(batch *batch) error {
 		log.options.Witness.Store(log.lineage, batch.header.sequence)
 	}
 	return nil
+}
+
+// extendFile writes zeros after a small batch that grows its file. The batches that overwrite them
+// then sync without a file system journal commit. An idle log stays small.
+func (log *Log) extendFile(batch *batch) error {
+	segment, end := batch.segment, batch.getEnd()
+	if end <= max(segment.staleBytes, segment.zeroedBytes) || len(batch.buffer) > len(zeros)/8 {
+		return nil
+	}
+	segment.zeroedBytes = max(min(end+min(end/4, int64(len(zeros))), log.options.SegmentBytes), end)
+	_, err := segment.file.WriteAt(zeros[:segment.zeroedBytes-end], end)
+	return err
 }
 
 func writeDurably(file env.File, data []byte, offset int64) error {

@@ -17,29 +17,37 @@ func (fault Fault) damagesDisk() bool {
 
 func isLogFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/log") }
 
-// interceptOperation calls onMatch in a random later file operation of target, which then fails
-// with EIO. Half of the time it counts only the operations on tables, which are rarer.
-func interceptOperation(target *machine, includesReads bool, onMatch func()) {
-	cluster, disk := target.cluster, target.disk
-	remainingCount, skipsLog := cluster.random.IntN(20), cluster.random.IntN(2) == 0
+// failOperation lets skipCount of the file operations for which isCounted holds succeed. The next
+// one calls onFailure, and fails with EIO.
+func (machine *machine) failOperation(skipCount int, isCounted func(operation memfs.Operation, path string) bool, onFailure func()) {
+	cluster := machine.cluster
 	// crashEvent is the event in which the process died. Its task runs on, but must change nothing.
 	var crashEvent uint64
-	disk.SetInjector(func(operation memfs.Operation, path string) error {
+	machine.disk.SetInjector(func(operation memfs.Operation, path string) error {
 		if crashEvent == cluster.world.GetEventCount() {
 			return syscall.EIO
 		}
-		if !cluster.isFaultPhase() || !includesReads && !operation.IsMutation() || skipsLog && isLogFile(path) {
+		if !isCounted(operation, path) {
 			return nil
 		}
-		if remainingCount--; remainingCount != -1 {
+		if skipCount--; skipCount != -1 {
 			return nil
 		}
-		cluster.printEvent("%s of %s fails on node %d", operation, path, target.id)
-		if onMatch(); target.process == nil {
+		cluster.printEvent("%s of %s fails on node %d", operation, path, machine.id)
+		if onFailure(); machine.process == nil {
 			crashEvent = cluster.world.GetEventCount()
 		}
 		return syscall.EIO
 	})
+}
+
+// failRandomOperation skips the log half of the time, because operations on tables are rarer.
+func failRandomOperation(target *machine, includesReads bool, onFailure func()) {
+	cluster := target.cluster
+	skipCount, skipsLog := cluster.random.IntN(20), cluster.random.IntN(2) == 0
+	target.failOperation(skipCount, func(operation memfs.Operation, path string) bool {
+		return cluster.isFaultPhase() && (includesReads || operation.IsMutation()) && (!skipsLog || !isLogFile(path))
+	}, onFailure)
 }
 
 // injectCrashInIO stops the process in the middle of a task, or of the recovery that follows a kill.
@@ -47,13 +55,13 @@ func injectCrashInIO(target *machine, duration time.Duration) {
 	if target.cluster.random.IntN(4) == 0 {
 		target.stopRandomly(time.Millisecond)
 	}
-	interceptOperation(target, false, func() {
+	failRandomOperation(target, false, func() {
 		target.cluster.counts["crashes within a file operation"]++
 		target.stopRandomly(duration)
 	})
 }
 
-func injectIOError(target *machine, _ time.Duration) { interceptOperation(target, true, func() {}) }
+func injectIOError(target *machine, _ time.Duration) { failRandomOperation(target, true, func() {}) }
 
 // injectSlowDisk slows the log syncs of target, or of every machine.
 func injectSlowDisk(target *machine, duration time.Duration) {

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/store"
@@ -26,14 +27,14 @@ type shardNumber struct {
 // observations hold what the nodes have reported about themselves, to find a broken invariant
 // even if no client happens to see its effect.
 type observations struct {
-	leaders     map[shardNumber]identity.NodeID
+	leaders     map[shardNumber]*simenv.Process
 	descriptors map[shardNumber]*pb.ShardDescriptor
 	// erasedThrough is the highest watermark that the directory has reported.
 	erasedThrough hlc.Timestamp
 }
 
 func newObservations() observations {
-	return observations{leaders: map[shardNumber]identity.NodeID{}, descriptors: map[shardNumber]*pb.ShardDescriptor{}}
+	return observations{leaders: map[shardNumber]*simenv.Process{}, descriptors: map[shardNumber]*pb.ShardDescriptor{}}
 }
 
 // observeNode checks that a term has one leader, and a generation one descriptor.
@@ -54,11 +55,11 @@ func (cluster *cluster) observeNode(observed *machine) {
 		if identity.NodeID(route.LeaderNodeId) != id {
 			return
 		}
-		if first := cluster.observed.leaders[term]; first == 0 {
-			cluster.observed.leaders[term] = id
+		if first := cluster.observed.leaders[term]; first == nil {
+			cluster.observed.leaders[term] = process
 			cluster.injectFaultSoon(observed, 0.1)
-		} else if first != id {
-			cluster.reportFailure("term %d of shard %d has two leaders: nodes %d and %d", route.Term, route.Shard.Id, first, id)
+		} else if first != process {
+			cluster.reportFailure("term %d of shard %d has a second leader on node %d", route.Term, route.Shard.Id, id)
 		}
 	}})
 }

@@ -63,7 +63,29 @@ func (cluster *cluster) startRandomCall() {
 	})
 }
 
+// readFromRivalLeaders sends a latest read of key to each node that believes it leads the key's
+// shard, if several do. A deposed leader must not answer it.
+func (cluster *cluster) readFromRivalLeaders(key []byte) {
+	var routes []*pb.Route
+	for _, machine := range cluster.listRunning() {
+		id, _ := machine.node.Store.FindShard(key)
+		if route := machine.node.Store.GetRoute(id); route.GetLeaderNodeId() == uint32(machine.id) {
+			routes = append(routes, route)
+		}
+	}
+	if len(routes) < 2 {
+		return
+	}
+	cluster.counts["reads sent to a deposed leader"]++
+	for _, route := range routes {
+		client := cluster.newClient(true, time.Second)
+		client.routes.Update(route)
+		client.runRead(&pb.Request{Get: &pb.GetRequest{Key: key}}, func(*pb.Error) {})
+	}
+}
+
 func (cluster *cluster) followWrite(key []byte) {
+	cluster.readFromRivalLeaders(key)
 	client := drawElement(cluster.random, cluster.clients...)
 	switch cluster.random.IntN(8) {
 	case 0:
