@@ -38,6 +38,13 @@ console too. Shards are now grouped by reason.
 - `verify` reported a replica as unread if it ran within 100 ms of that node's restart, before the peers'
   heartbeats had noticed it. It now retries during its first two seconds.
 
+## Printing scans
+
+Printing 1,587,875 binary rows as a table took 18.2 s of the command's CPU time. Quoting by a byte table and
+padding only the key column, in place of `strconv.Quote` and `text/tabwriter`, brought it to 10.0 s. Half of
+the rest was garbage collection of a heap that holds one page; a GC percentage of 1,000 gave 5.8 s. JSON went
+from 21.6 s to 18.4 s and then 10.9 s. These are single runs on a shared machine.
+
 ## Bounded memory for slow clients
 
 A read's size is unknown when it is admitted, so a budget on requests does not bound responses: 500 gets of
