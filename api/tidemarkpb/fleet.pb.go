@@ -698,6 +698,8 @@ type PreSplitResponse struct {
 	RemainingKeyCount uint32 `protobuf:"varint,1,opt,name=remaining_key_count,json=remainingKeyCount,proto3" json:"remaining_key_count,omitempty"`
 	// The new shards that are not yet on their nodes.
 	MovingShardCount uint32 `protobuf:"varint,2,opt,name=moving_shard_count,json=movingShardCount,proto3" json:"moving_shard_count,omitempty"`
+	// Once both are zero, the reachable nodes that do not know every new shard yet.
+	LaggingNodeCount uint32 `protobuf:"varint,3,opt,name=lagging_node_count,json=laggingNodeCount,proto3" json:"lagging_node_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *PreSplitResponse) GetRemainingKeyCount() uint32 {
 func (x *PreSplitResponse) GetMovingShardCount() uint32 {
 	if x != nil {
 		return x.MovingShardCount
+	}
+	return 0
+}
+
+func (x *PreSplitResponse) GetLaggingNodeCount() uint32 {
+	if x != nil {
+		return x.LaggingNodeCount
 	}
 	return 0
 }
@@ -902,10 +911,11 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x11SplitShardRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"%\n" +
 	"\x0fPreSplitRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"p\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"\x9e\x01\n" +
 	"\x10PreSplitResponse\x12.\n" +
 	"\x13remaining_key_count\x18\x01 \x01(\rR\x11remainingKeyCount\x12,\n" +
-	"\x12moving_shard_count\x18\x02 \x01(\rR\x10movingShardCount\"o\n" +
+	"\x12moving_shard_count\x18\x02 \x01(\rR\x10movingShardCount\x12,\n" +
+	"\x12lagging_node_count\x18\x03 \x01(\rR\x10laggingNodeCount\"o\n" +
 	"\x12MoveReplicaRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\rR\n" +

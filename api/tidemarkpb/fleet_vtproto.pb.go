@@ -600,6 +600,11 @@ func (m *PreSplitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LaggingNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaggingNodeCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MovingShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovingShardCount))
 		i--
@@ -916,6 +921,9 @@ func (m *PreSplitResponse) SizeVT() (n int) {
 	}
 	if m.MovingShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovingShardCount))
+	}
+	if m.LaggingNodeCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaggingNodeCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2164,6 +2172,25 @@ func (m *PreSplitResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MovingShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingNodeCount", wireType)
+			}
+			m.LaggingNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingNodeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3599,6 +3626,25 @@ func (m *PreSplitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MovingShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingNodeCount", wireType)
+			}
+			m.LaggingNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LaggingNodeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -240,7 +240,9 @@ func (app *app) readSplitKeys(path string, flags keyFlags) (keys [][]byte, err e
 func (app *app) waitForPreSplit(ctx context.Context, fleet pb.FleetClient, request *pb.PreSplitRequest) error {
 	return app.pollUntilDone(ctx, func() (string, error) {
 		progress, err := callFleet(ctx, app, fleet.PreSplit, request)
-		if progress.GetRemainingKeyCount()+progress.GetMovingShardCount() == 0 {
+		if count := progress.GetLaggingNodeCount(); count > 0 {
+			return fmt.Sprintf("Sending the new routes to %s.", formatCount(count, "node")), nil
+		} else if progress.GetRemainingKeyCount()+progress.GetMovingShardCount() == 0 {
 			return "", err
 		}
 		return fmt.Sprintf("%s left, %s moving.", formatCount(progress.RemainingKeyCount, "key"), formatCount(progress.MovingShardCount, "shard")), nil

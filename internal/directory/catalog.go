@@ -98,6 +98,9 @@ func (log *changeLog[Key, Value]) get(key Key) (value Value) {
 	return value
 }
 
+// getSequence returns the sequence of the latest value of a key that the log has.
+func (log *changeLog[Key, Value]) getSequence(key Key) uint64 { return log.latest[key].sequence }
+
 func (log *changeLog[Key, Value]) getLastSequence() uint64 {
 	if len(log.changes) == 0 {
 		return 0

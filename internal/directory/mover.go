@@ -39,6 +39,8 @@ type preSplitJob struct {
 	assignment  *placement.PreSplit
 	progress    *pb.PreSplitResponse
 	requestTime time.Duration
+	// sequence is the last record that the latest plan saw.
+	sequence uint64
 }
 
 func (job *preSplitJob) isRunning() bool {
@@ -134,7 +136,7 @@ func (mover *mover) startPlan(now time.Duration) {
 	}
 	job := mover.preSplit
 	if job.isRunning() {
-		input.PreSplit = job.assignment
+		input.PreSplit, job.sequence = job.assignment, mover.catalog.records.getLastSequence()
 	}
 	mover.isPlanning = true
 	mover.options.Executor.Submit(env.TaskBackground, func() {
@@ -263,7 +265,10 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 	if job.progress == nil {
 		return &directorypb.ServiceResponse{PreSplit: &pb.PreSplitResponse{RemainingKeyCount: uint32(len(keys))}}
 	}
-	return &directorypb.ServiceResponse{PreSplit: job.progress}
+	if job.isRunning() {
+		return &directorypb.ServiceResponse{PreSplit: job.progress}
+	}
+	return &directorypb.ServiceResponse{PreSplit: &pb.PreSplitResponse{LaggingNodeCount: mover.countLaggingNodes(job.sequence)}}
 }
 
 // loadCopysets continues with the copysets of the previous service.

@@ -50,6 +50,7 @@ type service struct {
 	clusterLoad  *directorypb.ClusterLoad
 	erasureEpoch uint64
 	mover        *mover
+	feeds        feedQueue
 }
 
 // operation changes records. respond may be nil; otherwise it gets the result once the change is durable.
@@ -198,7 +199,7 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 	case !service.isServing():
 		respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
 	case request.Report != nil:
-		respond(service.handleReport(request.Report))
+		service.handleReport(request.Report, respond)
 	case request.Register != nil:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return service.registerNode(transaction, request.Register)

@@ -8,13 +8,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-const (
-	// A node is unreachable after this many report intervals without a report.
-	missedReportCount = 4
-	// maxFeedRecordCount and maxFeedBytes end a page of the change feed.
-	maxFeedRecordCount = 2048
-	maxFeedBytes       = 1 << 20
-)
+// missedReportCount is the number of report intervals without a report after which a node is unreachable.
+const missedReportCount = 4
 
 // nodeState is what the service knows of a node from its latest report.
 type nodeState struct {
@@ -23,6 +18,8 @@ type nodeState struct {
 	erasure *directorypb.ErasureReport
 	// reportTime is, before the first report, when the service learned of the node.
 	reportTime time.Duration
+	// sentSequence is the last record of the latest complete feed.
+	sentSequence uint64
 }
 
 func (service *service) getReportTimeout() time.Duration {
@@ -51,14 +48,16 @@ func (service *service) hasAllReports() bool {
 	return true
 }
 
-func (service *service) handleReport(report *directorypb.Report) *directorypb.ServiceResponse {
+func (service *service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	id := identity.NodeID(report.Summary.GetNodeId())
 	node := service.catalog.getNode(id)
 	if node == nil {
-		return &directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)}
+		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
+		return
 	}
 	service.directory.stats.ServedReportCount++
-	*service.nodes[id] = nodeState{summary: report.Summary, erasure: report.Erasure, reportTime: service.options.Loop.GetMonotonicTime()}
+	state := service.nodes[id]
+	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
 	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion {
 		service.update(func(transaction *transaction) {
 			node := transaction.editNode(id)
@@ -80,38 +79,7 @@ func (service *service) handleReport(report *directorypb.Report) *directorypb.Se
 			}
 		})
 	}
-	return &directorypb.ServiceResponse{Feed: service.makeFeed(report)}
-}
-
-func (service *service) makeFeed(report *directorypb.Report) *directorypb.Feed {
-	feed := &directorypb.Feed{
-		ServiceId: service.id, HintSequence: service.hints.getLastSequence(), ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad,
-	}
-	byteCount := 0
-	for record := range service.catalog.records.listFrom(report.RecordSequence + 1) {
-		if record.Copysets != nil {
-			continue
-		}
-		if feed.HasMore = len(feed.Records) == maxFeedRecordCount || byteCount > maxFeedBytes; feed.HasMore {
-			break
-		}
-		feed.Records = append(feed.Records, record)
-		byteCount += record.SizeVT()
-	}
-	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
-	firstHintSequence := uint64(0)
-	if report.ServiceId == service.id {
-		firstHintSequence = report.HintSequence + 1
-	}
-	for hint := range service.hints.listFrom(firstHintSequence) {
-		feed.Hints = append(feed.Hints, hint)
-	}
-	for _, peer := range report.PeerIds {
-		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() {
-			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
-		}
-	}
-	return feed
+	service.queueFeed(report, respond)
 }
 
 // computeClusterLoad divides the load of all nodes among those that can take it.

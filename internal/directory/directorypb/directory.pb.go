@@ -1300,7 +1300,7 @@ type Feed struct {
 	ServiceId uint64 `protobuf:"fixed64,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// In sequence order.
 	Records []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// The next report should follow at once, for the remaining records.
+	// The next report should follow at once, for the remaining records and hints.
 	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Hints         []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
 	HintSequence  uint64        `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`

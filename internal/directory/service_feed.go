@@ -1,0 +1,127 @@
+package directory
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// A burst of changes costs the service the product of changes and nodes. Unpaced, that blocks the
+// leader's loop until its followers replace it, and the next leader starts with more to send. So
+// feeds have a budget. Its unit is about a quarter of a microsecond, and a third of a core is spent.
+const (
+	hintCost           = 1
+	recordBytesPerCost = 32
+	feedCost           = 400
+	costPerSecond      = 1_400_000
+	// maxFeedBurst is the cost that may be spent at once.
+	maxFeedBurst = costPerSecond / 100
+	// Pages shrink so that the queue's wait stays below maxFeedWait, down to minPageCost.
+	maxFeedWait = time.Second
+	minPageCost = feedCost
+)
+
+type waitingReport struct {
+	report  *directorypb.Report
+	respond func(*directorypb.ServiceResponse)
+}
+
+// feedQueue holds the reports that wait for their feeds. A node has one report in flight, so the
+// wait also slows the nodes that report early.
+type feedQueue struct {
+	nodes   []identity.NodeID
+	reports map[identity.NodeID]waitingReport
+	// paidTime is when the feeds that were sent will have been paid for.
+	paidTime    time.Duration
+	isScheduled bool
+}
+
+func getCostDuration(cost int) time.Duration {
+	return time.Duration(cost) * time.Second / costPerSecond
+}
+
+// queueFeed answers report in its turn. It takes the position of an earlier report of the node,
+// whose call has timed out.
+func (service *service) queueFeed(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
+	queue, node := &service.feeds, identity.NodeID(report.Summary.NodeId)
+	if queue.reports == nil {
+		queue.reports = map[identity.NodeID]waitingReport{}
+	}
+	if _, isQueued := queue.reports[node]; !isQueued {
+		queue.nodes = append(queue.nodes, node)
+	}
+	queue.reports[node] = waitingReport{report, respond}
+	if !queue.isScheduled {
+		service.sendFeeds()
+	}
+}
+
+func (service *service) sendFeeds() {
+	queue, now := &service.feeds, service.options.Loop.GetMonotonicTime()
+	queue.isScheduled, queue.paidTime = false, max(queue.paidTime, now)
+	for len(queue.nodes) > 0 {
+		if debt := queue.paidTime - now; debt >= getCostDuration(maxFeedBurst) && service.isServing() {
+			queue.isScheduled = true
+			service.options.Loop.Schedule(debt, service.sendFeeds)
+			return
+		}
+		pageCost := min(max(int(maxFeedWait.Seconds()*costPerSecond)/len(queue.nodes), minPageCost), maxFeedBurst)
+		waiting := queue.reports[queue.nodes[0]]
+		delete(queue.reports, queue.nodes[0])
+		queue.nodes = queue.nodes[1:]
+		if !service.isServing() {
+			waiting.respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+			continue
+		}
+		feed, cost := service.makeFeed(waiting.report, pageCost)
+		queue.paidTime += getCostDuration(feedCost + cost)
+		waiting.respond(&directorypb.ServiceResponse{Feed: feed})
+	}
+}
+
+// makeFeed returns the changes that the report's node lacks, until they cost pageCost: the records
+// first, and then the leader hints.
+func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
+	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad}
+	for record := range service.catalog.records.listFrom(report.RecordSequence + 1) {
+		if record.Copysets != nil {
+			continue
+		}
+		if feed.HasMore = cost >= pageCost; feed.HasMore {
+			break
+		}
+		feed.Records = append(feed.Records, record)
+		cost += 1 + record.SizeVT()/recordBytesPerCost
+	}
+	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
+	if !feed.HasMore {
+		service.nodes[identity.NodeID(report.Summary.NodeId)].sentSequence = service.catalog.records.getLastSequence()
+	}
+	if report.ServiceId == service.id {
+		feed.HintSequence = report.HintSequence
+	}
+	for hint := range service.hints.listFrom(feed.HintSequence + 1) {
+		if feed.HasMore = cost >= pageCost; feed.HasMore {
+			break
+		}
+		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.getSequence(identity.ShardID(hint.ShardId))
+		cost += hintCost
+	}
+	for _, peer := range report.PeerIds {
+		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() {
+			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
+		}
+	}
+	return feed, cost
+}
+
+// countLaggingNodes returns the number of reachable nodes that were not yet sent the record with sequence.
+func (service *service) countLaggingNodes(sequence uint64) (count uint32) {
+	for node, state := range service.nodes {
+		if state.sentSequence < sequence && service.getSummary(node) != nil {
+			count++
+		}
+	}
+	return count
+}
