@@ -50,8 +50,7 @@ grown. Settings are remembered; a changed one applies to each node at its next s
 			options.CertsDirectory = app.certsDirectory
 			stored, err := loadLocalCluster(options.Directory)
 			if errors.Is(err, fs.ErrNotExist) {
-				config.SplitKeys = options.SplitKeys
-				err = config.ValidateSettings()
+				err = nil
 			} else if err == nil {
 				// The flags' defaults must not contradict the stored cluster.
 				if !command.Flags().Changed("nodes") {
@@ -60,6 +59,10 @@ grown. Settings are remembered; a changed one applies to each node at its next s
 				if !command.Flags().Changed("base-port") {
 					options.BasePort = 0
 				}
+				err = applyStoredSettings(settings, stored.GetSettings())
+			}
+			if config.SplitKeys = options.SplitKeys; err == nil {
+				err = config.ValidateSettings()
 			}
 			if err != nil {
 				return newInputError("%w", err)
@@ -94,6 +97,19 @@ grown. Settings are remembered; a changed one applies to each node at its next s
 	splits.addTo(flags)
 	flags.AddFlagSet(settings)
 	return command
+}
+
+// applyStoredSettings sets the flags that the command line did not, so that both are validated together.
+func applyStoredSettings(flags *pflag.FlagSet, settings []string) error {
+	for _, setting := range settings {
+		name, value, _ := strings.Cut(strings.TrimPrefix(setting, "--"), "=")
+		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
+			if err := flag.Value.Set(value); err != nil {
+				return fmt.Errorf("stored setting %s: %w", setting, err)
+			}
+		}
+	}
+	return nil
 }
 
 func loadLocalCluster(directory string) (*local.Cluster, error) {

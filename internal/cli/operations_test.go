@@ -68,6 +68,7 @@ func TestLocalClusterLifecycle(t *testing.T) {
 	runner.requireExit(exitUnavailable, "status", "--check")
 	runner.requireExit(exitUnavailable, "recover", "--yes")
 
+	require.Contains(t, manager.requireExit(exitInvalidInput, "local", "start", "--erasure-deadline", "30m").stderr, "--history (1h0m0s)")
 	second := runJSON[localOutput](manager, "local", "start", "--nodes", "6")
 	require.Equal(t, first.Nodes[0], second.Nodes[0])
 	require.NotEqual(t, first.Nodes[1].ProcessID, second.Nodes[1].ProcessID)

@@ -305,6 +305,9 @@ func (cluster *Cluster) GetEndpoints() []string {
 	return endpoints
 }
 
+// GetSettings returns the stored settings, each in the form --name=value.
+func (cluster *Cluster) GetSettings() []string { return cluster.state.Settings }
+
 // FindNode returns the node with the given ID, or nil.
 func (cluster *Cluster) FindNode(id identity.NodeID) *Node {
 	for _, node := range cluster.Nodes {
