@@ -111,7 +111,7 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		record.Outcome = checker.OutcomeNotApplied
 	}
-	if record.StartTime <= cluster.delayEnd || record.EndTime-record.StartTime > cluster.historyDuration-2*maxClockOffset {
+	if cluster.futureReadCount > 0 || record.StartTime <= cluster.delayEnd || record.EndTime-record.StartTime > cluster.historyDuration-2*maxClockOffset {
 		for _, mutation := range record.Mutations {
 			history.lateValues[mutation.Value] = true
 		}

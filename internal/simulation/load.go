@@ -27,6 +27,18 @@ func (cluster *cluster) startLoad() {
 		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second)))
 	}
 	cluster.scheduleCalls()
+	cluster.readInTheFuture(cluster.drawKey(), hlc.FromTime(cluster.world.GetWallTime()), cluster.futureReadCount)
+}
+
+// readInTheFuture raises the timestamp of key's shard in count steps. Beyond the maximum clock
+// offset, the clocks that peers exchange no longer hide a missing rule between shards.
+func (cluster *cluster) readInTheFuture(key []byte, timestamp hlc.Timestamp, count int) {
+	if count > 0 {
+		timestamp = timestamp.Add(maxClockOffset / 2)
+		cluster.clients[0].runRead(&pb.Request{Get: &pb.GetRequest{Key: key, ReadTimestamp: uint64(timestamp)}}, func(*pb.Error) {
+			cluster.readInTheFuture(key, timestamp, count-1)
+		})
+	}
 }
 
 // scheduleCalls issues calls in bursts, so that they race with each other.
