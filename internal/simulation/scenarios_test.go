@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -169,18 +170,16 @@ func TestCorruptFollowerOfAnIdleShardIsRebuilt(t *testing.T) {
 	})
 }
 
+// The erasure deadline truncates the log faster than the learner installs a snapshot.
 func TestLogOutlastsASlowSnapshot(t *testing.T) {
 	runScenario(t, func(parameters *parameters) {
 		parameters.machineCount++
-		parameters.historyDuration, parameters.erasureDeadline, parameters.budgets.SnapshotBytesPerSecond = 100*time.Millisecond, time.Second, 2<<10
+		parameters.historyDuration, parameters.erasureDeadline = 100*time.Millisecond, time.Second
 	}, func(scenario *scenario) {
-		write := scenario.makePut(1)
-		for range 6 << 10 {
-			write.Mutations[0].Value = append(write.Mutations[0].Value, byte(scenario.random.Uint32()))
-		}
-		require.Nil(scenario.t, scenario.tryWrite(write))
+		scenario.putKey(1, 1)
+		scenario.machines[founderCount].process.SetTaskLatency(env.TaskFlush, simenv.Latency{Min: time.Second, Max: time.Second})
 		scenario.startMove()
-		scenario.runFor(time.Second)
+		require.True(scenario.t, scenario.waitUntil(func() bool { return scenario.findShard(firstShard).descriptor.Generation == 4 }, 20*time.Second))
 	})
 }
 
