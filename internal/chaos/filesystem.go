@@ -42,6 +42,8 @@ type faultyFS struct {
 	dataDirectory string
 	// capacityMutex makes the check of the capacity and the write that it permits atomic.
 	capacityMutex sync.Mutex
+	// unsynced maps a path to its *unsyncedWrites.
+	unsynced sync.Map
 }
 
 // beginChange waits out the injected delays, and returns the injected error of an operation in directory.
@@ -70,7 +72,8 @@ func (system *faultyFS) wrapFile(path string, open func(string) (env.File, error
 	}
 	file = limitedFile{file, system}
 	if system.faults.BuffersWrites.Load() {
-		file = &bufferedFile{File: file}
+		writes, _ := system.unsynced.LoadOrStore(path, &unsyncedWrites{})
+		file = &bufferedFile{file, writes.(*unsyncedWrites)}
 	}
 	return faultyFile{file, system, filepath.Dir(path)}, nil
 }
@@ -79,6 +82,7 @@ func (system *faultyFS) Create(path string) (env.File, error) {
 	if err := system.beginChange(operationCreate, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
+	system.unsynced.Delete(path)
 	return system.wrapFile(path, system.FS.Create)
 }
 
@@ -90,12 +94,17 @@ func (system *faultyFS) Remove(path string) error {
 	if err := system.beginChange(operationRemove, filepath.Dir(path)); err != nil {
 		return err
 	}
+	system.unsynced.Delete(path)
 	return system.FS.Remove(path)
 }
 
 func (system *faultyFS) Rename(oldPath, newPath string) error {
 	if err := system.beginChange(operationRename, filepath.Dir(newPath)); err != nil {
 		return err
+	}
+	system.unsynced.Delete(newPath)
+	if writes, found := system.unsynced.LoadAndDelete(oldPath); found {
+		system.unsynced.Store(newPath, writes)
 	}
 	return system.FS.Rename(oldPath, newPath)
 }
@@ -176,9 +185,14 @@ func (file limitedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return file.File.WriteAt(data, offset)
 }
 
-// bufferedFile holds its writes in memory until it is synced, truncated or closed.
+// bufferedFile holds its writes in memory until it is synced or truncated.
 type bufferedFile struct {
 	env.File
+	*unsyncedWrites
+}
+
+// unsyncedWrites is shared by the handles of a file, and outlives them.
+type unsyncedWrites struct {
 	mutex   sync.RWMutex
 	pending []pendingWrite
 }
@@ -244,5 +258,3 @@ func (file *bufferedFile) Sync() error { return errors.Join(file.flushWrites(), 
 func (file *bufferedFile) Truncate(size int64) error {
 	return errors.Join(file.flushWrites(), file.File.Truncate(size))
 }
-
-func (file *bufferedFile) Close() error { return errors.Join(file.flushWrites(), file.File.Close()) }

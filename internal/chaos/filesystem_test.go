@@ -37,6 +37,10 @@ func TestFileFaults(t *testing.T) {
 	require.NoError(t, file.Sync())
 	writeText("XYZ", 2)
 	requireContent("abXYZ", "abcd")
+	require.NoError(t, file.Close())
+	file, err = system.Open(path)
+	require.NoError(t, err)
+	requireContent("abXYZ", "abcd")
 
 	system.faults.FailsSync.Store(true)
 	require.ErrorIs(t, file.Sync(), syscall.EIO)

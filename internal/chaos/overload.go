@@ -1,9 +1,14 @@
 package chaos
 
 import (
+	"strconv"
+	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/local"
 )
 
 func init() {
@@ -13,9 +18,32 @@ func init() {
 	})
 }
 
+// overloadedCoreCount is how many cores all nodes share.
+const overloadedCoreCount = 3
+
+// listCores returns up to count of this process's cores, separated by commas.
+func (harness *Harness) listCores(count int) string {
+	var allowed unix.CPUSet
+	harness.RequireNoError(unix.SchedGetaffinity(0, &allowed), "read the CPU affinity")
+	var cores []string
+	for core := 0; len(cores) < min(count, allowed.Count()); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	return strings.Join(cores, ",")
+}
+
 func runOverload(harness *Harness) {
 	const overloadFactor, recoveryTime, normalWriteP99Ms = 5, 5 * time.Second, 25
 	config := harness.newBenchmarkConfig()
+	// The generator can only outrun nodes that have few cores. The peak here is the highest
+	// throughput at any latency, so it takes more calls in flight than usual.
+	cores := harness.listCores(overloadedCoreCount)
+	config.ConfigureProcess = func(_ *local.Node, process *local.Process) {
+		process.Arguments = append([]string{"taskset", "--cpu-list", cores}, process.Arguments...)
+	}
+	config.Load.Concurrency = 16_384
 	peakRate := harness.startClusterAtPeak(config)
 	// Above the client's limit, excess calls are refused instead of waiting in the generator.
 	config.Load.Rate, config.Load.Concurrency = overloadFactor*peakRate, 2*client.DefaultMaxPendingCalls
@@ -40,9 +68,12 @@ func runOverload(harness *Harness) {
 	after := harness.MeasureLoad(3 * time.Second)
 
 	harness.ExpectTimedAtLeast("acknowledged_share_of_peak", during.RowsPerSecond/peakRate, 0.8)
-	harness.RecordMetric("refused_call_count", float64(during.OverloadedCount))
+	messageRatio := (float64(during.GetLatency("message").Count) / during.Seconds) / (float64(before.GetLatency("message").Count) / before.Seconds)
+	harness.ExpectTimedAtLeast("offered_multiple_of_peak", messageRatio/2, 0.9*overloadFactor)
+	harness.ExpectAtLeast("refused_call_count", float64(during.OverloadedCount), 1)
 	harness.ExpectAtMost("other_error_count", float64(during.ErrorCount-during.OverloadedCount), 0)
 	harness.ExpectAtMost("highest_resident_mib", float64(residentBytes>>20), float64(config.NodeMemoryBytes>>20))
 	harness.ExpectTimedAtMost("after_write_p99_ms", after.WriteP99Ms, max(normalWriteP99Ms, 1.5*before.WriteP99Ms))
+	harness.RecordMetric("overload_longest_write_ms", during.LongestWriteMs)
 	harness.ExpectNoErrors(after)
 }

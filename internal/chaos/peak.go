@@ -20,7 +20,7 @@ func (harness *Harness) newBenchmarkConfig() ClusterConfig {
 }
 
 // startClusterAtPeak starts a cluster and returns its peak: the rows per second that it
-// acknowledges under saturating load, after a warm-up. Options.Rate replaces the measurement.
+// acknowledges with config.Load.Concurrency calls in flight, after a warm-up. Options.Rate replaces the measurement.
 func (harness *Harness) startClusterAtPeak(config ClusterConfig) (peakRate float64) {
 	harness.StartCluster(config)
 	if peakRate = harness.Rate; harness.IsShort && peakRate == 0 {

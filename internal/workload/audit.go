@@ -1,9 +1,11 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -103,6 +105,34 @@ func (runner *Runner) runAudits(ctx context.Context) {
 	}
 }
 
+// offerCrossShardWrite offers the write's highest key, which is not on its home shard, for an audit.
+func (runner *Runner) offerCrossShardWrite(mutations []Mutation) {
+	highest := slices.MaxFunc(mutations, func(left, right Mutation) int { return bytes.Compare(left.Key, right.Key) })
+	if runner.recorder.isChecked(runner.population.findTenant(highest.Key)) {
+		select {
+		case runner.crossShardKeys <- bytes.Clone(highest.Key):
+		default:
+		}
+	}
+}
+
+// auditCrossShardWrites reads a key at the current time while its two-phase commit runs. The profile's
+// own reads almost never arrive between a decision and its application.
+func (runner *Runner) auditCrossShardWrites(ctx context.Context) {
+	const readCount = 4
+	for SleepFor(ctx, runner.config.AuditInterval) == nil {
+		select {
+		case key := <-runner.crossShardKeys:
+			auditContext, cancel := context.WithTimeout(ctx, auditTimeout)
+			for range readCount {
+				runner.auditKey(auditContext, runner.population.findTenant(key), key, client.ScanOptions{Timestamp: client.NewTimestamp(time.Now())})
+			}
+			cancel()
+		case <-ctx.Done():
+		}
+	}
+}
+
 // VerifyOptions selects the state that VerifyRows reads.
 type VerifyOptions struct {
 	// Timestamp must be within Config.AuditHistory. If it is zero, each tenant is read at its latest state.
@@ -163,10 +193,7 @@ func (runner *Runner) GetHottestChannel() client.Span {
 // DeleteRange sends a checked range delete of span, which lies within one of the run's tenants.
 // A zero cutoff selects the default.
 func (runner *Runner) DeleteRange(ctx context.Context, span client.Span, cutoff client.Timestamp) (client.WriteResult, error) {
-	purge := &request{write: Write{RangeDeletes: []client.Span{span}, Cutoff: cutoff}}
-	if number, found := parseTenantNumber(string(span.Start)); found {
-		purge.tenant = &runner.population.tenants[number]
-	}
+	purge := &request{tenant: runner.population.findTenant(span.Start), write: Write{RangeDeletes: []client.Span{span}, Cutoff: cutoff}}
 	recorded := runner.recorder.beginWrite(purge)
 	result, err := WaitForResult(func(done func(client.WriteResult, error)) { runner.database.StartWrite(ctx, &purge.write, done) })
 	if recorded.element != nil {

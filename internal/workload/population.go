@@ -179,6 +179,14 @@ func (population *population) getTenant(target *channel) *tenant {
 	return &population.tenants[target.tenantNumber]
 }
 
+// findTenant returns the tenant of key, or nil.
+func (population *population) findTenant(key []byte) *tenant {
+	if number, found := parseTenantNumber(string(key)); found && number < len(population.tenants) {
+		return &population.tenants[number]
+	}
+	return nil
+}
+
 // drawChannel picks one of the own tenants' channels in proportion to its traffic.
 func (population *population) drawChannel(random *rand.Rand) *channel {
 	entry := population.aliases[random.IntN(len(population.aliases))]

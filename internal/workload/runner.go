@@ -27,6 +27,8 @@ type Runner struct {
 
 	stopLoad       context.CancelFunc
 	loadGoroutines sync.WaitGroup
+	// crossShardKeys reaches auditCrossShardWrites only while that waits.
+	crossShardKeys chan []byte
 	auditRandom    *rand.Rand
 	stopChecker    func()
 
@@ -50,6 +52,7 @@ func NewRunner(ctx context.Context, database Database, config Config) (*Runner, 
 	runner := &Runner{
 		config: config, database: database, population: newPopulation(config), callContext: ctx,
 		auditRandom: rand.New(rand.NewPCG(config.Seed, math.MaxUint64)), stopLoad: func() {}, startTime: time.Now(),
+		crossShardKeys: make(chan []byte),
 	}
 	runner.SetRate(config.Rate)
 	runner.recorder = newRecorder(&runner.config, runner.population, runner.startTime)
@@ -101,6 +104,7 @@ func (runner *Runner) StartLoad() {
 	}
 	if runner.config.AuditInterval > 0 {
 		runner.loadGoroutines.Go(func() { runner.runAudits(ctx) })
+		runner.loadGoroutines.Go(func() { runner.auditCrossShardWrites(ctx) })
 	}
 }
 

@@ -98,6 +98,9 @@ func (call *call) sendRequest(request *request, scheduledTime time.Duration) {
 	}
 	call.recorded = runner.recorder.beginWrite(request)
 	runner.database.StartWrite(runner.callContext, &request.write, call.onWrite)
+	if request.distantTenant != nil {
+		runner.offerCrossShardWrite(request.write.Mutations)
+	}
 }
 
 func (call *call) finishWrite(result client.WriteResult, err error) {
