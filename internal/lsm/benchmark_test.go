@@ -115,10 +115,10 @@ func BenchmarkFirstPageAfterPurge(b *testing.B) {
 		b.Run(fmt.Sprintf("reverse=%t", reverse), func(b *testing.B) {
 			for b.Loop() {
 				tree, value := newLoadedTree(b, 128<<20, 64<<20), make([]byte, 50)
+				tree.SetExpectsReads(true)
 				for sequence := range 5_000_000 {
 					if tree.putRow(makeChannelKey(1, sequence), value); sequence%1000 == 0 {
 						tree.putRow(makeChannelKey(0, sequence), value)
-						tree.scanPage(makeChannelSpan(2), true, 1) // The replica serves other reads.
 					}
 				}
 				span := makeChannelSpan(1)

@@ -20,6 +20,9 @@ const (
 	// indexBytesPerEntry is what an entry may cost in references and index nodes, or while it is sorted.
 	indexBytesPerEntry = 48
 	maxPrefetchBytes   = 512
+
+	indexingInterval = 512
+	maxIndexingLag   = 16 * indexingInterval
 )
 
 // writeBuffer holds the entries that are in no table yet, as records in pointer-free chunks.
@@ -39,7 +42,7 @@ type writeBuffer struct {
 	chargedCount          int
 	minTimestamp          hlc.Timestamp
 
-	// indexMutex guards index, and is taken before appendMutex. The writer never waits for it.
+	// indexMutex guards index, and is taken before appendMutex. The writer only tries it.
 	indexMutex sync.Mutex
 	index      bufferIndex
 	// hasNewRecords is false if index holds every record.
@@ -107,6 +110,18 @@ func (buffer *writeBuffer) addChunk(size int) (growth int64) {
 	buffer.chargedCount = len(buffer.references)
 	buffer.memoryBytes += growth
 	return growth
+}
+
+// extendIndex does the readers' work on the writer, every indexingInterval entries. It leaves an
+// index that is far behind, so that the writer is never delayed for long.
+func (buffer *writeBuffer) extendIndex() {
+	if len(buffer.references)%indexingInterval != 0 || !buffer.indexMutex.TryLock() {
+		return
+	}
+	defer buffer.indexMutex.Unlock()
+	if len(buffer.references)-buffer.index.recordCount <= maxIndexingLag {
+		buffer.index.addRecords(buffer.chunks, buffer.references)
+	}
 }
 
 // lockIndex brings the index up to date. The caller unlocks indexMutex.

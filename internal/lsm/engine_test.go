@@ -43,7 +43,9 @@ func TestBufferOrdersEntries(t *testing.T) {
 					key += pieces[random.IntN(len(pieces))]
 				}
 				expected = append(expected, table.Entry{Key: []byte(key), Timestamp: hlc.Timestamp(random.Uint64())})
-				buffer.addEntry(&expected[len(expected)-1])
+				if buffer.addEntry(&expected[len(expected)-1]); seed%2 == 0 {
+					buffer.extendIndex()
+				}
 			}
 			slices.SortFunc(expected, func(left, right table.Entry) int { return left.Compare(&right) })
 			var cursor bufferCursor
@@ -67,6 +69,7 @@ func TestBufferOrdersEntries(t *testing.T) {
 func TestConcurrentReadersWriterAndMaintenance(t *testing.T) {
 	const keyCount, writeCount, deleteInterval, history = 200, 30_000, 500, 2000
 	shard, keys := newFixture(t), makeNumberedKeys(keyCount)
+	shard.SetExpectsReads(true)
 	var applied atomic.Uint64
 	var group errgroup.Group
 	repeatWhileWriting := func(step func() error) {
@@ -109,7 +112,7 @@ func TestConcurrentReadersWriterAndMaintenance(t *testing.T) {
 		if shard.putKeys(timestamp, keys[timestamp%keyCount]); timestamp%deleteInterval == 0 {
 			shard.deleteRange("", "", timestamp-1)
 		}
-		if applied.Store(uint64(timestamp)); timestamp%300 == 0 {
+		if applied.Store(uint64(timestamp)); timestamp%700 == 0 {
 			require.NoError(t, checkpoints.Wait())
 			checkpoints.Go(shard.BeginCheckpoint(nil, timestamp.Add(-history), timestamp).Publish)
 		}

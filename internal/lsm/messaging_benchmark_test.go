@@ -126,6 +126,7 @@ func newMessagingNode(b *testing.B) *messagingNode {
 		}
 		trees, err := engine.CreateTrees([]TreeSpec{spec})
 		require.NoError(b, err)
+		trees[0].SetExpectsReads(shard%replicaCount == 0)
 		for node.trees = append(node.trees, trees[0]); first < end; first++ {
 			node.channels[first].tree, node.channels[first].isLeader = trees[0], shard%replicaCount == 0
 		}

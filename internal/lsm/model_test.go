@@ -223,6 +223,7 @@ func (model *model) writeEntry() error {
 }
 
 func (shard *modelShard) applyEntries(entries []logEntry) {
+	shard.tree.SetExpectsReads(shard.id%2 == 1)
 	for _, entry := range entries {
 		for _, version := range entry.versions {
 			switch {

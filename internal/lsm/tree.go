@@ -19,8 +19,9 @@ type Tree struct {
 	engine    *Engine
 	shardID   identity.ShardID
 	replicaID identity.ReplicaID
-	// active is the last of view.buffers. Only the writer uses the field.
-	active *writeBuffer
+	// Only the writer uses these fields. active is the last of view.buffers.
+	active       *writeBuffer
+	expectsReads bool
 
 	// commitMutex is held from reading the version that a change builds on until its successor is
 	// installed. It is taken before mutex.
@@ -63,8 +64,16 @@ func (tree *Tree) Delete(key []byte, timestamp hlc.Timestamp, id tombstone.Reque
 	tree.addEntry(&table.Entry{Key: key, Timestamp: timestamp, ID: id, IsDelete: true})
 }
 
+// SetExpectsReads says whether later writes should keep the write buffer's index up to date. If they
+// do not, they cost less, and the next read indexes them. It belongs to the writer.
+func (tree *Tree) SetExpectsReads(expectsReads bool) { tree.expectsReads = expectsReads }
+
 func (tree *Tree) addEntry(entry *table.Entry) {
-	if growth := tree.active.addEntry(entry); growth != 0 {
+	growth := tree.active.addEntry(entry)
+	if tree.expectsReads {
+		tree.active.extendIndex()
+	}
+	if growth != 0 {
 		tree.mutex.Lock()
 		defer tree.mutex.Unlock()
 		if tree.view != nil {

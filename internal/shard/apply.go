@@ -41,6 +41,7 @@ type Outcome struct {
 // the descriptor is passed alone, with no checkpoint in flight, and always yields its result.
 // After an error the machine is unusable, and must be reopened from its checkpoint.
 func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
+	machine.tree.SetExpectsReads(needsResults) // Only a leader needs results, and it serves the reads.
 	var outcome Outcome
 	for position, entry := range entries {
 		header, commands, err := openEntry(entry)
