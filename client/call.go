@@ -45,6 +45,8 @@ type call struct {
 	isReverse bool
 	// avoidsLeader sends the call to a follower.
 	avoidsLeader bool
+	// isDirect is the flag of the current attempt.
+	isDirect     bool
 	timeoutCount uint8
 	replicaNode  identity.NodeID
 	id           writeID
@@ -135,10 +137,10 @@ func (call *call) dispatch() {
 		call.fail(cause)
 		return
 	}
-	connection, isDirect := call.selectConnection()
-	if connection == nil {
+	var connection *connection
+	if connection, call.isDirect = call.selectConnection(); connection == nil {
 		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
-	} else if err := connection.enqueue(call, isDirect); err != nil {
+	} else if err := connection.enqueue(call); err != nil {
 		call.handleFailure(routing.NewTransportError(connection.node, err, false))
 	}
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -111,10 +112,48 @@ func TestReadsMatchAModelAcrossShards(t *testing.T) {
 		}
 		require.Equal(t, expected, actual, "scan of [%s, %s) with %+v", span.Start, span.End, options)
 
+		if actual = nil; options.Limit > 0 && len(expected) > options.Limit {
+			expected = expected[:options.Limit]
+		}
+		for row, err := range db.Scan(t.Context(), span, options).All() {
+			require.NoError(t, err)
+			actual = append(actual, row)
+		}
+		require.Equal(t, expected, actual)
+
 		key := drawKey(random)
 		result, err := db.Get(t.Context(), []byte(key), client.ReadOptions{Timestamp: options.Timestamp, ReplicaNodeID: options.ReplicaNodeID})
 		require.NoError(t, err)
 		require.Equal(t, state.rows[key], result.Row)
+	}
+}
+
+func TestLongScanCrossesShardsInBothDirections(t *testing.T) {
+	db := dialCluster()
+	defer db.Close()
+	span := client.NewPrefixSpan([]byte("m/"))
+	var batch client.Batch
+	batch.DeleteRange(span)
+	var keys []string
+	for index := range 10_000 {
+		if key := fmt.Sprintf("m/%04d", index); key < "m/4" || key >= "m/45" { // One shard stays empty.
+			keys = append(keys, key)
+			batch.Put([]byte(key), make([]byte, 600))
+		}
+	}
+	_, err := db.Write(t.Context(), &batch)
+	require.NoError(t, err)
+	for _, options := range []client.ScanOptions{{}, {Limit: 7001}, {Reverse: true}, {Reverse: true, Limit: 7001, ReplicaNodeID: 2}} {
+		expected := slices.Clone(keys)
+		if options.Reverse {
+			slices.Reverse(expected)
+		}
+		var actual []string
+		for row, err := range db.Scan(t.Context(), span, options).All() {
+			require.NoError(t, err)
+			actual = append(actual, string(row.Key))
+		}
+		require.Equal(t, expected[:cmp.Or(options.Limit, len(keys))], actual, "%+v", options)
 	}
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -81,9 +80,8 @@ func appendAttempt(buffer []byte, clientID uint64, attempt *attempt) []byte {
 // decodePage appends the rows to rows, and allocates nothing per row. They alias encoded.EncodedRows.
 func decodePage(encoded *pb.ScanPage, rows []Row) (Page, error) {
 	page := Page{ReadTimestamp: Timestamp(encoded.ReadTimestamp)}
-	if span := encoded.RemainingSpan; span != nil {
-		page.HasMore = true
-		page.Remaining = Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End), UnboundedStart: span.UnboundedStart, UnboundedEnd: span.UnboundedEnd}
+	if encoded.RemainingSpan != nil {
+		page.HasMore, page.Remaining = true, convertSpan(encoded.RemainingSpan)
 	}
 	page.Rows = slices.Grow(rows, min(int(encoded.RowCount), len(encoded.EncodedRows)))
 	var row pb.Row

@@ -3,9 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
-	"slices"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,7 +46,7 @@ type connection struct {
 	// lifetime ends with close or Client.Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
-	// wake tells the sender that queue has elements.
+	// wake tells the sender that there are unsent calls.
 	wake chan struct{}
 	// isDown mirrors downCause != nil.
 	isDown atomic.Bool
@@ -63,14 +62,11 @@ type connection struct {
 	// channel and endSession are those of the current session, or nil.
 	channel    *grpc.ClientConn
 	endSession context.CancelCauseFunc
-	pending    map[uint64]*call
-	// queue holds the attempts with tags above lastSentTag.
-	queue                []attempt
-	lastTag, lastSentTag uint64
+	pending    pendingCalls
 }
 
 func newConnection(client *Client, node identity.NodeID, address string) *connection {
-	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1), pending: map[uint64]*call{}}
+	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1)}
 	connection.lifetime, connection.cancel = context.WithCancel(client.lifetime)
 	return connection
 }
@@ -137,17 +133,14 @@ func (connection *connection) getChannel() *grpc.ClientConn {
 }
 
 // enqueue takes ownership of call, unless it returns an error.
-func (connection *connection) enqueue(call *call, isDirect bool) error {
+func (connection *connection) enqueue(call *call) error {
 	connection.mutex.Lock()
 	if err := connection.start(); err != nil {
 		connection.mutex.Unlock()
 		return err
 	}
-	connection.lastTag++
-	connection.pending[connection.lastTag] = call
-	connection.queue = append(connection.queue,
-		attempt{tag: connection.lastTag, isDirect: isDirect, id: call.id, cutoff: call.cutoff, payload: call.payload})
-	isFirst := len(connection.queue) == 1
+	isFirst := connection.pending.unsentTag == connection.pending.getEndTag()
+	connection.pending.calls = append(connection.pending.calls, call)
 	connection.mutex.Unlock()
 	if isFirst {
 		signal(connection.wake)
@@ -162,20 +155,24 @@ type withdrawnCall struct {
 }
 
 // withdraw removes the pending calls for which getCause, which runs under mutex, returns an error.
-// An attempt that is still queued is never sent.
-func (connection *connection) withdraw(getCause func(*call) error) []withdrawnCall {
+// It releases mutex often, because under overload a node has many pending calls.
+func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []withdrawnCall) {
+	const callsPerLock = 256
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	var withdrawn []withdrawnCall
-	maps.DeleteFunc(connection.pending, func(tag uint64, call *call) bool {
-		cause := getCause(call)
-		if cause != nil {
-			withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, tag <= connection.lastSentTag)})
+	pending := &connection.pending
+	for tag, endTag := pending.firstTag, pending.getEndTag(); tag < endTag; tag++ {
+		if tag%callsPerLock == 0 {
+			connection.mutex.Unlock()
+			runtime.Gosched()
+			connection.mutex.Lock()
 		}
-		return cause != nil
-	})
-	if len(withdrawn) > 0 {
-		connection.queue = slices.DeleteFunc(connection.queue, func(queued attempt) bool { return connection.pending[queued.tag] == nil })
+		if call := pending.findCall(tag); call != nil {
+			if cause := getCause(call); cause != nil {
+				withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, tag < pending.unsentTag)})
+				pending.removeCall(tag)
+			}
+		}
 	}
 	return withdrawn
 }
@@ -281,28 +278,10 @@ func (connection *connection) sendBatches(ctx context.Context, stream grpc.Clien
 	}
 }
 
-// takeAttempts moves the attempts of one message from queue to attempts, and returns an upper
-// bound of their encoded size.
 func (connection *connection) takeAttempts(attempts []attempt) (taken []attempt, size int) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	count := 0
-	for ; count < len(connection.queue); count++ {
-		attemptSize := len(connection.queue[count].payload) + maxAttemptOverheadBytes
-		if count > 0 && size+attemptSize > maxMessageBytes {
-			break
-		}
-		size += attemptSize
-		connection.lastSentTag = connection.queue[count].tag
-	}
-	if count == len(connection.queue) {
-		taken, connection.queue = connection.queue, attempts
-		return taken, size
-	}
-	taken = append(attempts, connection.queue[:count]...)
-	clear(connection.queue[:count])
-	connection.queue = connection.queue[count:]
-	return taken, size
+	return connection.pending.takeUnsent(attempts)
 }
 
 func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
@@ -316,8 +295,7 @@ func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 		connection.batchInterval.Store(int64(min(time.Duration(batch.BatchIntervalMicroseconds)*time.Microsecond, maxBatchInterval)))
 		connection.mutex.Lock()
 		for _, response := range batch.Responses {
-			calls = append(calls, connection.pending[response.Tag])
-			delete(connection.pending, response.Tag)
+			calls = append(calls, connection.pending.removeCall(response.Tag))
 		}
 		connection.mutex.Unlock()
 		for index, call := range calls {

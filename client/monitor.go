@@ -22,8 +22,14 @@ const (
 	// stallTimeout is the age at which an attempt makes the client ask other nodes for the leader.
 	// The attempt is repeated only if they name another one, so a slow leader gets no duplicates.
 	stallTimeout = 150 * time.Millisecond
-	// attemptTimeout is the age at which an attempt is repeated regardless. It doubles each time.
+	// attemptTimeout is the age at which an attempt on a silent node is repeated regardless. It
+	// doubles each time. A node that answers other calls is busy, and gets busyTimeout more.
 	attemptTimeout = 3 * time.Second
+	busyTimeout    = 12 * time.Second
+	// maxRouteChecks limits the stalled attempts per node whose routes a sweep looks up, unless a
+	// route has changed. Under overload every attempt is stalled, and the oldest ones name the
+	// shards that make no progress.
+	maxRouteChecks = 256
 	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
 	// It exceeds the time for which a node retries a forwarded request.
 	silenceTimeout = 30 * time.Second
@@ -59,8 +65,9 @@ type monitor struct {
 	isStopped bool
 
 	// The fields below belong to the monitor's goroutine.
-	delayed      []*call
-	routeVersion uint64
+	delayed []*call
+	// routeVersion and sweptVersion are the route versions at the last pass and the last sweep.
+	routeVersion, sweptVersion uint64
 	// suspectRoutes holds the routes that failed or stalled since the last sweep.
 	suspectRoutes          map[*pb.Route]struct{}
 	sweepTime, refreshTime time.Duration
@@ -158,30 +165,41 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 }
 
 func (monitor *monitor) sweepPending(now time.Duration) {
+	version := monitor.client.routeVersion.Load()
+	hasNewRoutes := version != monitor.sweptVersion
+	monitor.sweptVersion = version
 	for _, connection := range monitor.client.listConnections() {
-		if silence := connection.getSilence(now); silence > silenceTimeout {
+		silence, checkCount := connection.getSilence(now), 0
+		if silence > silenceTimeout {
 			connection.reset(fmt.Errorf("silent for %v", silence.Round(time.Second)))
 		}
-		for _, withdrawn := range connection.withdraw(func(call *call) error { return monitor.checkAttempt(call, connection.node, now) }) {
+		var extraTimeout time.Duration
+		if silence < attemptTimeout/2 {
+			extraTimeout = busyTimeout
+		}
+		for _, withdrawn := range connection.withdraw(func(call *call) error {
+			switch age := now - call.attemptTime; {
+			case call.getEndCause(now) != nil:
+				return errCallEnded
+			case age >= attemptTimeout<<call.timeoutCount+routing.GetTransferTime(len(call.payload))+extraTimeout:
+				call.timeoutCount = min(call.timeoutCount+1, 4)
+				return errAttemptTimeout
+			case age < stallTimeout || call.replicaNode != 0 || call.avoidsLeader || (checkCount >= maxRouteChecks && !hasNewRoutes):
+				return nil
+			}
+			err := monitor.checkLeader(call, connection.node, now)
+			if err == nil {
+				checkCount++
+			}
+			return err
+		}) {
 			withdrawn.call.handleFailure(withdrawn.failure)
 		}
 	}
 }
 
-// checkAttempt returns why call should stop waiting for node, or nil.
-func (monitor *monitor) checkAttempt(call *call, node identity.NodeID, now time.Duration) error {
-	age := now - call.attemptTime
-	switch {
-	case call.getEndCause(now) != nil:
-		return errCallEnded
-	case age < stallTimeout:
-		return nil
-	case age >= attemptTimeout<<call.timeoutCount+routing.GetTransferTime(len(call.payload)):
-		call.timeoutCount = min(call.timeoutCount+1, 4)
-		return errAttemptTimeout
-	case call.replicaNode != 0 || call.avoidsLeader:
-		return nil
-	}
+// checkLeader returns an error if a responsive node other than node leads the shard of a stalled call.
+func (monitor *monitor) checkLeader(call *call, node identity.NodeID, now time.Duration) error {
 	client := monitor.client
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()

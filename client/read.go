@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // ReadOptions selects the state that Get reads.
@@ -149,17 +150,27 @@ func (scanner *Scanner) All() iter.Seq2[Row, error] {
 		startPage := func(span Span) func() (Page, error) {
 			return startWaitable(ctx, scanner.client, func(done func(Page, error)) { scanner.client.ScanPageAsync(ctx, span, options, done) })
 		}
-		for waitForPage := startPage(scanner.span); waitForPage != nil; {
+		// span is what is unread, and requested the part of it that the page in flight reads.
+		span := scanner.span.toProto().GetKeySpan()
+		for requested, waitForPage := span, startPage(scanner.span); waitForPage != nil; {
 			page, err := waitForPage()
 			if err != nil {
 				yield(Row{}, err)
 				return
 			}
 			scanner.options.Timestamp, waitForPage = page.ReadTimestamp, nil
-			if remainingRowCount -= len(page.Rows); page.HasMore && remainingRowCount > 0 {
-				// Only the first page of an unlimited scan has the default row limit.
+			var unread *pb.Span
+			if page.HasMore {
+				unread = page.Remaining.toProto()
+			}
+			remaining := routing.GetRemainingSpan(span, requested, unread, options.Reverse)
+			if remainingRowCount -= len(page.Rows); remaining != nil && remainingRowCount > 0 {
+				// Later pages are as large as the server allows, and lie in one shard, so that
+				// their rows do not pass through a second node.
 				options.Timestamp, options.Limit = page.ReadTimestamp, remainingRowCount
-				waitForPage = startPage(page.Remaining)
+				span = remaining.GetKeySpan()
+				requested = scanner.client.findEdge(span, options.Reverse)
+				waitForPage = startPage(convertSpan(pb.NewSpan(requested)))
 			}
 			for _, row := range page.Rows {
 				if !yield(row, nil) {

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 const (
@@ -151,6 +152,13 @@ func (client *Client) mergeRoutes(routes []*pb.Route) {
 		client.routeVersion.Add(1)
 		signal(client.monitor.wake)
 	}
+}
+
+// findEdge returns the part of a non-empty span in the first shard that a scan reads.
+func (client *Client) findEdge(span keyspan.Span, reverse bool) keyspan.Span {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	return client.routes.FindEdge(span, reverse).Span
 }
 
 func (client *Client) listConnections() []*connection {

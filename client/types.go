@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -44,6 +45,11 @@ func NewPrefixSpan(prefix []byte) Span {
 
 func (span Span) toProto() *pb.Span {
 	return &pb.Span{Start: span.Start, End: span.End, UnboundedStart: span.UnboundedStart, UnboundedEnd: span.UnboundedEnd}
+}
+
+// convertSpan clones the bounds of span.
+func convertSpan(span *pb.Span) Span {
+	return Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.End), UnboundedStart: span.UnboundedStart, UnboundedEnd: span.UnboundedEnd}
 }
 
 // Row is the visible version of a key.

@@ -127,25 +127,13 @@ func (scan *pageScan) addPage(requested keyspan.Span, page *pb.ScanPage) {
 	if page.RowCount > 0 {
 		scan.parts = append(scan.parts, page.EncodedRows)
 	}
-	unread := page.RemainingSpan
-	switch {
-	case unread == nil && requested.Equal(scan.remaining):
-		scan.finish(nil)
+	remaining := routing.GetRemainingSpan(scan.remaining, requested, page.RemainingSpan, scan.request.Reverse)
+	if remaining == nil || scan.getRemainingLimit() == 0 || scan.byteCount >= pb.MaxPageBytes || scan.job.getTime()-scan.startTime >= maxPageTime {
+		scan.finish(remaining)
 		return
-	case unread == nil && scan.request.Reverse:
-		scan.remaining.End = requested.Start
-	case unread == nil:
-		scan.remaining.Start = requested.End
-	case scan.request.Reverse:
-		scan.remaining.End = unread.End
-	default:
-		scan.remaining.Start = unread.Start
 	}
-	if scan.getRemainingLimit() == 0 || scan.byteCount >= pb.MaxPageBytes || scan.job.getTime()-scan.startTime >= maxPageTime {
-		scan.finish(pb.NewSpan(scan.remaining))
-	} else {
-		scan.readShard()
-	}
+	scan.remaining = remaining.GetKeySpan()
+	scan.readShard()
 }
 
 func (scan *pageScan) finish(remaining *pb.Span) {

@@ -49,6 +49,24 @@ func (cache *Cache) FindEdge(span keyspan.Span, reverse bool) Segment {
 	return segment
 }
 
+// GetRemainingSpan returns what a scan has left of span after a page of edge, which FindEdge
+// returned for it. unread is the page's remaining span. It returns nil if nothing is left.
+func GetRemainingSpan(span, edge keyspan.Span, unread *pb.Span, reverse bool) *pb.Span {
+	switch {
+	case unread == nil && edge.Equal(span):
+		return nil
+	case unread == nil && reverse:
+		span.End = edge.Start
+	case unread == nil:
+		span.Start = edge.End
+	case reverse:
+		span.End = unread.End
+	default:
+		span.Start = unread.Start
+	}
+	return pb.NewSpan(span)
+}
+
 // GetSegments returns the whole segments that overlap a non-empty span, in order. The slice is
 // valid until the next Update.
 func (cache *Cache) GetSegments(span keyspan.Span) []Segment {
