@@ -29,7 +29,6 @@ func (harness *Harness) measureFleet(nodeCount int) nodeActivity {
 		harness.RecordMetric(fmt.Sprintf("nodes_%d_%s", nodeCount, name), value)
 	}
 	config := harness.newFleetConfig(nodeCount, 2000)
-	config.NodeMemoryBytes = 128 << 20
 	harness.FinishCluster()
 	startTime := time.Now()
 	harness.StartCluster(config)

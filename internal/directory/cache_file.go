@@ -31,9 +31,9 @@ var (
 	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// getRouteWriteDelay bounds the write rate to about 100 KB/s. A stale route only costs a redirect.
+// getRouteWriteDelay bounds the write rate to about 30 KB/s. A stale route only costs a redirect.
 func getRouteWriteDelay(shardCount int) time.Duration {
-	return time.Second + time.Duration(shardCount)*time.Millisecond
+	return time.Second + time.Duration(shardCount)*4*time.Millisecond
 }
 
 // cacheFile persists the node's catalog, so that it restarts and serves while the directory is down.

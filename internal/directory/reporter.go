@@ -199,7 +199,12 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.meter.forgetReports()
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
-	for _, record := range feed.Records {
+	for _, encoded := range feed.Records {
+		record := &directorypb.Record{}
+		if err := record.UnmarshalVT(encoded); err != nil {
+			reporter.options.Logger.Error("cannot decode a directory record", "previous_sequence", reporter.sequence, "error", err)
+			return
+		}
 		reporter.applyRecord(record)
 	}
 	reporter.hintSequence = feed.HintSequence

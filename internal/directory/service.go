@@ -36,6 +36,8 @@ type service struct {
 
 	// catalog holds the committed records.
 	catalog *catalog
+	// encodedRecords holds those that the change feed carries.
+	encodedRecords changeLog[recordKey, []byte]
 	// clusterRowTimestamp is zero if the shard has no rows yet.
 	clusterRowTimestamp uint64
 	nodesByToken        map[string]identity.NodeID
@@ -295,11 +297,7 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 		},
 	}
 	for _, record := range records {
-		value, err := record.MarshalVT()
-		if err != nil {
-			panic(fmt.Sprintf("encode directory record %d: %v", record.Sequence, err))
-		}
-		request.Mutations = append(request.Mutations, &pb.Mutation{Key: getRecordKey(record).getRowKey(), Value: value})
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: getRecordKey(record).getRowKey(), Value: encodeRecord(record)})
 	}
 	service.isWriting = true
 	service.directory.stats.WriteCount++
@@ -323,8 +321,19 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 	})
 }
 
+func encodeRecord(record *directorypb.Record) []byte {
+	encoded, err := record.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("encode directory record %d: %v", record.Sequence, err))
+	}
+	return encoded
+}
+
 func (service *service) applyRecord(record *directorypb.Record) {
 	service.catalog.put(record)
+	if record.Copysets == nil {
+		service.encodedRecords.put(getRecordKey(record), record.Sequence, encodeRecord(record))
+	}
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)
 		service.nodesByToken[node.Token] = id

@@ -9,7 +9,7 @@ import (
 
 // A burst of changes costs the service the product of changes and nodes. Unpaced, that blocks the
 // leader's loop until its followers replace it, and the next leader starts with more to send. So
-// feeds have a budget. Its unit is about a quarter of a microsecond, and a third of a core is spent.
+// feeds have a budget. It permits 3,500 empty feeds, or about 40 MB of records, per second.
 const (
 	hintCost           = 1
 	recordBytesPerCost = 32
@@ -84,15 +84,12 @@ func (service *service) sendFeeds() {
 // first, and then the leader hints.
 func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
 	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad}
-	for record := range service.catalog.records.listFrom(report.RecordSequence + 1) {
-		if record.Copysets != nil {
-			continue
-		}
+	for record := range service.encodedRecords.listFrom(report.RecordSequence + 1) {
 		if feed.HasMore = cost >= pageCost; feed.HasMore {
 			break
 		}
 		feed.Records = append(feed.Records, record)
-		cost += 1 + record.SizeVT()/recordBytesPerCost
+		cost += 1 + len(record)/recordBytesPerCost
 	}
 	service.directory.stats.SentRecordCount += uint64(len(feed.Records))
 	if !feed.HasMore {

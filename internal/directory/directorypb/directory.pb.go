@@ -1298,8 +1298,8 @@ type Feed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies one period of leadership. A later service has a higher ID.
 	ServiceId uint64 `protobuf:"fixed64,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	// In sequence order.
-	Records []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Serialized Records, in sequence order. The service encodes each once for all nodes.
+	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The next report should follow at once, for the remaining records and hints.
 	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	Hints         []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
@@ -1348,7 +1348,7 @@ func (x *Feed) GetServiceId() uint64 {
 	return 0
 }
 
-func (x *Feed) GetRecords() []*Record {
+func (x *Feed) GetRecords() [][]byte {
 	if x != nil {
 		return x.Records
 	}
@@ -2052,11 +2052,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\x83\x03\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xe4\x02\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x01 \x01(\x06R\tserviceId\x127\n" +
-	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x19\n" +
+	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
+	"\arecords\x18\x02 \x03(\fR\arecords\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x127\n" +
 	"\x05hints\x18\x04 \x03(\v2!.tidemark.directory.v1.LeaderHintR\x05hints\x12#\n" +
 	"\rhint_sequence\x18\x05 \x01(\x04R\fhintSequence\x12#\n" +
@@ -2185,35 +2185,34 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	13, // 14: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
 	12, // 15: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
 	14, // 16: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	5,  // 17: tidemark.directory.v1.Feed.records:type_name -> tidemark.directory.v1.Record
-	13, // 18: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	17, // 19: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	16, // 20: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	3,  // 21: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	15, // 22: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 23: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	19, // 24: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	30, // 25: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	31, // 26: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	32, // 27: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	33, // 28: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	9,  // 29: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	18, // 30: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	34, // 31: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	11, // 32: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	12, // 33: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	16, // 34: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	12, // 35: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	22, // 36: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	23, // 37: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	35, // 38: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	33, // 39: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	11, // 40: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 17: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	17, // 18: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	16, // 19: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	3,  // 20: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	15, // 21: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 22: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	19, // 23: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	30, // 24: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	31, // 25: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	32, // 26: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	33, // 27: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	9,  // 28: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	18, // 29: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	34, // 30: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	11, // 31: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	12, // 32: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	16, // 33: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	12, // 34: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	22, // 35: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	23, // 36: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	35, // 37: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	33, // 38: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	11, // 39: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
