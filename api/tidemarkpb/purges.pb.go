@@ -380,9 +380,12 @@ type ListPurgesRequest struct {
 	// The most purges in the response; zero means 100, and at most 10,000 are returned.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The next_page_token of the previous response.
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// A receipt follows its purge's acknowledgement. If this is set, the first page waits for the
+	// receipts of all purges that were acknowledged before the call, which needs every shard's leader.
+	WaitForReceipts bool `protobuf:"varint,5,opt,name=wait_for_receipts,json=waitForReceipts,proto3" json:"wait_for_receipts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListPurgesRequest) Reset() {
@@ -441,6 +444,13 @@ func (x *ListPurgesRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListPurgesRequest) GetWaitForReceipts() bool {
+	if x != nil {
+		return x.WaitForReceipts
+	}
+	return false
 }
 
 type ListPurgesResponse struct {
@@ -880,13 +890,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"5\n" +
 	"\x0fGetPurgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x98\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc4\x01\n" +
 	"\x11ListPurgesRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x91\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12*\n" +
+	"\x11wait_for_receipts\x18\x05 \x01(\bR\x0fwaitForReceipts\"\x91\x01\n" +
 	"\x12ListPurgesResponse\x12*\n" +
 	"\x06purges\x18\x01 \x03(\v2\x12.tidemark.v1.PurgeR\x06purges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +

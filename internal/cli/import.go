@@ -304,7 +304,7 @@ func (filter *purgeFilter) refreshReceipts(ctx context.Context) (err error) {
 		}
 	}
 	request := &pb.ListPurgesRequest{
-		Span: pb.NewSpan(filter.span), Limit: purgePageLength,
+		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: filter.refreshTime.IsZero(),
 		CommittedAfter: uint64(max(filter.exportTimestamp, filter.listedThrough.Add(-receiptRefreshOverlap))),
 	}
 	var tombstones []tombstone.Tombstone

@@ -53,6 +53,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 			pending := state.FindPending(shardpb.ConvertRequestID(request.GetDecision))
 			return &coordinatorpb.ShardResponse{Timestamp: pending.GetCommitTimestamp(), IsUndecided: pending != nil && !pending.IsDecided()}
 		})
+	case request.CheckReceiptsThrough != 0:
+		handler.readState(nil, handler.checkReceipts)
 	default:
 		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d does not know the operation of a shard request", coordinator.options.NodeID)})

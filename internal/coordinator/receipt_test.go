@@ -25,17 +25,46 @@ func TestReceiptReachesTheDirectoryThroughLeaderFailures(t *testing.T) {
 		second.process.Kill()
 		cluster.world.RunFor(20 * time.Second)
 
-		catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
-			entry.process.Post(func() { entry.Coordinator.ServeDirectory(request, func(result *pb.Response) { response = result }) })
-			cluster.waitUntil(func() bool { return response != nil })
-			require.Nil(t, response.Error)
-			return response, nil
-		}}
-		page, err := catalog.List(t.Context(), &pb.ListPurgesRequest{})
-		require.NoError(t, err)
+		page := cluster.listReceipts(t, entry)
 		require.Len(t, page.Purges, 1, "moment %d", moment)
 		require.Equal(t, written.PurgeId, page.Purges[0].Id)
 		successor, _ := cluster.findLeader("a")
 		require.Zero(t, successor.Purges.GetStats().UnpublishedReceiptCount)
 	}
+}
+
+func (cluster *testCluster) listReceipts(t *testing.T, entry *testNode) *pb.ListPurgesResponse {
+	catalog := purge.Catalog{ServeDirectory: func(_ context.Context, request *pb.Request) (response *pb.Response, _ error) {
+		entry.process.Post(func() { entry.Coordinator.ServeDirectory(request, func(result *pb.Response) { response = result }) })
+		cluster.waitUntil(func() bool { return response != nil })
+		require.Nil(t, response.Error)
+		return response, nil
+	}}
+	page, err := catalog.List(t.Context(), &pb.ListPurgesRequest{})
+	require.NoError(t, err)
+	return page
+}
+
+// The home's leader loses power as it acknowledges a purge. An import that listed the receipts at
+// that moment, without waiting, would restore the purged rows.
+func TestWaitForReceiptsCoversEveryAcknowledgedPurge(t *testing.T) {
+	missedCount := 0
+	for seed := range uint64(8) {
+		cluster := startCluster(t, seed, "g")
+		leader, _ := cluster.findLeader("h")
+		entry := cluster.getNextNode(leader)
+		span := &pb.Span{Start: []byte("h"), End: []byte("i")}
+		cluster.requireSuccess(leader, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: []*pb.Span{span}}})
+		leader.process.PowerOff()
+		missedCount += 1 - len(cluster.listReceipts(t, entry).Purges)
+
+		var results []*pb.Error
+		entry.process.Post(func() {
+			entry.Coordinator.WaitForReceipts(func(failure *pb.Error) { results = append(results, failure) })
+		})
+		cluster.waitUntil(func() bool { return len(results) > 0 })
+		require.Equal(t, []*pb.Error{nil}, results)
+		require.Len(t, cluster.listReceipts(t, entry).Purges, 1, "seed %d", seed)
+	}
+	require.NotZero(t, missedCount, "no receipt was late, so the wait was not tested")
 }

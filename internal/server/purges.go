@@ -147,6 +147,13 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 	if failure := service.authorizeSpans(ctx, pb.NewSpan(span)); failure != nil {
 		return nil, failure
 	}
+	if request.WaitForReceipts && request.PageToken == "" {
+		if _, err := callOnLoop(ctx, service.server, func(done func(struct{}, *pb.Error)) {
+			service.server.node.Coordinator.WaitForReceipts(func(failure *pb.Error) { done(struct{}{}, failure) })
+		}); err != nil {
+			return nil, err
+		}
+	}
 	response, err := service.catalog.List(ctx, request)
 	if err != nil {
 		return nil, err

@@ -44,9 +44,11 @@ type ShardRequest struct {
 	// Return this voter's highest timestamp, if the shard has the sender's ID and generation.
 	GetHighestTimestamp bool `protobuf:"varint,10,opt,name=get_highest_timestamp,json=getHighestTimestamp,proto3" json:"get_highest_timestamp,omitempty"`
 	// Return the decision on the cross-shard write whose home key is key.
-	GetDecision   *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GetDecision *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
+	// Fail while the shard has an unpublished receipt with a commit timestamp at or below this one.
+	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -154,6 +156,13 @@ func (x *ShardRequest) GetGetDecision() *tidemarkpb.RequestId {
 		return x.GetDecision
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetCheckReceiptsThrough() uint64 {
+	if x != nil {
+		return x.CheckReceiptsThrough
+	}
+	return 0
 }
 
 type ShardResponse struct {
@@ -293,7 +302,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xa7\x03\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xdd\x03\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -308,7 +317,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x122\n" +
 	"\x15get_highest_timestamp\x18\n" +
 	" \x01(\bR\x13getHighestTimestamp\x129\n" +
-	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\"\xfa\x01\n" +
+	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
+	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\"\xfa\x01\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +

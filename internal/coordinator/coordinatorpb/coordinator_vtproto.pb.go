@@ -52,6 +52,12 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckReceiptsThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckReceiptsThrough))
+		i--
+		dAtA[i] = 0x61
+	}
 	if m.GetDecision != nil {
 		if vtmsg, ok := interface{}(m.GetDecision).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -404,6 +410,9 @@ func (m *ShardRequest) SizeVT() (n int) {
 			l = proto.Size(m.GetDecision)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckReceiptsThrough != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -820,6 +829,16 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckReceiptsThrough", wireType)
+			}
+			m.CheckReceiptsThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckReceiptsThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1488,6 +1507,16 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckReceiptsThrough", wireType)
+			}
+			m.CheckReceiptsThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckReceiptsThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

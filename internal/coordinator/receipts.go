@@ -1,0 +1,41 @@
+package coordinator
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// WaitForReceipts calls done once the directory holds the receipt of every purge that was
+// acknowledged before the call. It visits all shards, because any may be the home of a purge.
+func (coordinator *Coordinator) WaitForReceipts(done func(*pb.Error)) {
+	job := &job{coordinator: coordinator, timeout: requestTimeout}
+	job.findCutoff([]*pb.Span{pb.NewSpan(keyspan.Span{})}, func(highestCommit hlc.Timestamp, failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+			return
+		}
+		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+			return &coordinatorpb.ShardRequest{CheckReceiptsThrough: uint64(highestCommit)}
+		}
+		visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
+			job.newKeyCall(key, buildRequest, done).start()
+		}
+		job.visitShards(spanSet{{}}, listAllKeys(), visit, func(_ hlc.Timestamp, failure *pb.Error) {
+			job.isCancelled = true
+			done(failure)
+		})
+	})
+}
+
+// checkReceipts fails, retryably, until the shard has released the receipts that the request names.
+func (handler *shardHandler) checkReceipts(state *shard.State) *coordinatorpb.ShardResponse {
+	if len(state.Receipts) == 0 || state.Receipts[0].CommitTimestamp > handler.request.CheckReceiptsThrough {
+		return &coordinatorpb.ShardResponse{}
+	}
+	return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"shard %d has not stored the receipt of purge %s in the directory yet", state.Descriptor.Id, state.Receipts[0].GetPurgeID())}
+}
