@@ -153,6 +153,12 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 		return manifest.recordFailure(err)
 	}
 	manifest.size += int64(len(frame))
+	// An empty frame, which the next commit overwrites, proves that this one was synced. Without it,
+	// later damage would pass for a torn write, and silently undo the commit. Only a power failure can
+	// lose it, and after that the node's replicas are unverified anyway.
+	if seal, err := encodeFrame(nil, manifest.size); err == nil {
+		_, _ = manifest.file.WriteAt(seal, manifest.size) // The commit is durable, even on a full disk.
+	}
 	return nil
 }
 

@@ -78,22 +78,22 @@ func TestRewriteErasesSupersededMetadata(t *testing.T) {
 	require.NotContains(t, string(fileSystem.ReadFile(testPath)), "prepared value")
 }
 
-func TestOnlyDamageToTheLastFrameIsATornWrite(t *testing.T) {
+func TestOnlyAnUnsealedLastFrameMayBeTorn(t *testing.T) {
 	manifest, fileSystem := openTestManifest(t)
 	require.NoError(t, manifest.Commit(makeReplacement(1, 10, "first")))
-	lastFrameOffset := len(fileSystem.ReadFile(testPath))
+	lastFrameOffset := int(manifest.size)
 	require.NoError(t, manifest.Commit(makeReplacement(1, 20, "second"), makeReplacement(2, 20, "second")))
-	for offset := range fileSystem.ReadFile(testPath) {
+	for offset := range int(manifest.size) {
 		data := fileSystem.ReadFile(testPath)
 		data[offset] ^= 0x10
-		checkpoints, err := Decode(data)
-		if offset < lastFrameOffset {
-			require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
-			continue
+		_, err := Decode(data)
+		require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
+		if offset >= lastFrameOffset {
+			checkpoints, err := Decode(data[:manifest.size])
+			require.NoError(t, err)
+			require.Len(t, checkpoints, 1)
+			require.Equal(t, "first", string(checkpoints[0].Metadata))
 		}
-		require.NoError(t, err)
-		require.Len(t, checkpoints, 1)
-		require.Equal(t, "first", string(checkpoints[0].Metadata))
 	}
 }
 
