@@ -19,3 +19,19 @@ writes per second and 12 ms each, 1.6% of reads wait. That is just enough to set
 The message row is on the home shard in half of the cross-shard writes, so by the same estimate 0.8%
 of reads still wait. If a split separates a prepared part from its pending record, the part blocks
 reads again, like any participant's.
+
+## A collapse on 120 machines
+
+The first run at full load on 120 machines stalled six nodes; one spent minutes inside one cycle of
+its loop. Three things combined:
+
+1. The balancer split shards that were large relative to the (still tiny) mean. The middle of a
+   shard that holds one hot channel lies between its message rows and its index rows, so all 1,250
+   writes per second of that channel became two-phase commits.
+2. Nothing bounded a shard's unfinished cross-shard writes.
+3. Every apply checked every waiting read against every prepared write. A slower loop meant more of both.
+
+Now a split for balance is skipped if it would divide more than 1 in 16 recent requests; a leader
+refuses cross-shard writes beyond 1,024 unfinished ones; and a waiting read remembers the write that
+blocks it, and searches again only when that one is resolved. A channel above `--split-size` must
+still be split, and then pays for two-phase commit.

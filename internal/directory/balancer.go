@@ -92,7 +92,8 @@ func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
 		balancer.nextSizeSplitTimes[shardID], balancer.splitting[shardID] = now+sizeSplitInterval, true
 		balancer.options.Store.FindSplitKey(shardID, func(key []byte) {
 			delete(balancer.splitting, shardID)
-			if len(key) > 0 {
+			// Balance alone is not worth turning a busy channel's writes into two-phase commits.
+			if len(key) > 0 && (uint64(replica.Bytes) > tuning.SplitBytes || !balancer.options.Store.DividesRequests(shardID, key)) {
 				balancer.splitShard(shardID, [][]byte{key}, "size", func([]identity.ShardID, *pb.Error) {})
 			}
 		})

@@ -32,6 +32,8 @@ type leadership struct {
 	batch    shard.EntryBuilder
 	batched  []proposal
 	proposed []proposedEntry
+	// crossShardCount counts the batched and proposed commands that add a prepared write.
+	crossShardCount int
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
 	requestedTimestamp hlc.Timestamp
 	// Followers learn at once that the entries up to urgentIndex are committed. For later entries

@@ -2,14 +2,12 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -22,6 +20,8 @@ type proposal struct {
 	write   *pb.WriteRequest
 	respond Responder
 	done    func(shard.Result)
+	// isCrossShard is set if applying the command adds a prepared write.
+	isCrossShard bool
 }
 
 // proposedEntry is an entry of the current term that is not yet applied.
@@ -34,31 +34,21 @@ type proposedEntry struct {
 
 // Write proposes a validated write whose home key is in this shard. respond runs on the loop.
 func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
-	failure := replica.checkLeader()
-	if failure == nil {
-		failure = replica.checkTimestamp("cutoff", hlc.Timestamp(request.Cutoff))
-	}
-	if failure == nil {
-		failure = replica.checkDiskSpace(request)
-	}
-	if host := replica.host; failure == nil && replica.shardID != identity.DirectoryShardID && (host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused) {
-		host.stats.RefusedRequests++
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
-	}
-	if failure != nil {
+	isCrossShard := !shard.ContainsWrite(replica.state.Descriptor.GetKeySpan(), request)
+	if failure := replica.checkWrite(request, isCrossShard); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
 	}
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddWrite(request)
-	replica.addProposal(proposal{write: request, respond: respond}, previousSize)
+	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
 }
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
-	failure := replica.checkLeader()
-	if prepare := command.GetPrepare(); failure == nil && prepare != nil {
-		failure = replica.checkDiskSpace(prepare.Part)
+	failure, prepare := replica.checkLeader(), command.GetPrepare()
+	if failure == nil && prepare != nil {
+		failure = replica.checkPrepare(prepare)
 	}
 	if failure != nil {
 		done(shard.Result{Error: failure})
@@ -66,45 +56,15 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 	}
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddCommand(command)
-	replica.addProposal(proposal{done: done}, previousSize)
-}
-
-func (replica *Replica) checkLeader() *pb.Error {
-	if replica.leadership == nil {
-		replica.QueryLeader()
-		return replica.newNotLeaderError()
-	}
-	if !replica.verification.isVerified {
-		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
-	}
-	// One timestamp from a clock that is hours ahead would end the history and expire every request.
-	if !replica.host.Clock.HasReference() {
-		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has not yet compared its clock with its peers'")
-	}
-	return nil
-}
-
-// checkDiskSpace refuses puts while a live replica's disk is full. Deletes use the reserved space.
-func (replica *Replica) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
-	var fullNode identity.NodeID
-	if replica.host.isDiskFull {
-		fullNode = replica.host.Node
-	}
-	for _, follower := range replica.leadership.followers {
-		if follower.isDiskFull && replica.isLive(follower.id) {
-			fullNode = follower.id.GetNode()
-		}
-	}
-	if fullNode == 0 || !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) ||
-		replica.shardID == identity.DirectoryShardID {
-		return nil
-	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d refuses puts: the disk of node %d is full", replica.shardID, fullNode)
+	replica.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
 }
 
 func (replica *Replica) addProposal(added proposal, previousSize int) {
 	leadership := replica.leadership
 	leadership.batched = append(leadership.batched, added)
+	if added.isCrossShard {
+		leadership.crossShardCount++
+	}
 	replica.host.proposalBytes += leadership.batch.GetSize() - previousSize
 	if leadership.batch.GetSize() >= maxBatchBytes {
 		replica.processReady()
@@ -174,6 +134,9 @@ func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Resu
 	responses := make([]pb.Response, len(head.proposals))
 	for index, proposal := range head.proposals {
 		result := results[index]
+		if proposal.isCrossShard {
+			leadership.crossShardCount--
+		}
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
 			result.Error.Routes = []*pb.Route{replica.GetRoute()}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -34,6 +35,7 @@ type read struct {
 	index           uint64
 	barrier         hlc.Timestamp
 	timestamp       hlc.Timestamp
+	blockingWrite   *shard.PreparedWrite
 	deadline        time.Duration
 
 	// Either request and respond are set, or done is.
@@ -97,23 +99,34 @@ func (replica *Replica) isReadable(read *read) bool {
 	if state.AppliedIndex < read.index || state.HighestTimestamp < read.timestamp {
 		return false
 	}
-	var oldestPrepared hlc.Timestamp
-	if len(state.Prepared) > 0 && !read.ignoresPrepared {
-		oldestPrepared = state.GetOldestPrepared(read.span)
-	}
 	if read.timestamp == 0 {
 		if read.barrier == 0 {
 			read.barrier = state.HighestTimestamp
 		}
-		if oldestPrepared != 0 && oldestPrepared <= read.barrier {
+		if read.isBlocked(state, read.barrier) {
 			return false
 		}
 		if read.done != nil {
 			return true
 		}
-		read.timestamp = state.HighestTimestamp
+		if read.timestamp = state.HighestTimestamp; read.timestamp == read.barrier {
+			return true
+		}
 	}
-	return oldestPrepared == 0 || oldestPrepared > read.timestamp
+	return !read.isBlocked(state, read.timestamp)
+}
+
+// isBlocked reports whether a write that is prepared at or below timestamp overlaps the read. It
+// searches again only once the last such write is resolved, so that the cost of an apply does not
+// grow with the product of waiting reads and prepared writes.
+func (read *read) isBlocked(state *shard.State, timestamp hlc.Timestamp) bool {
+	if read.ignoresPrepared || len(state.Prepared) == 0 {
+		return false
+	}
+	if read.blockingWrite == nil || state.FindPrepared(read.blockingWrite.GetRequestID()) == nil {
+		read.blockingWrite = state.FindBlockingWrite(read.span, timestamp)
+	}
+	return read.blockingWrite != nil
 }
 
 // advanceRead runs read or makes it wait.

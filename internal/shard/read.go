@@ -22,9 +22,9 @@ func (machine *Machine) acquireView(span keyspan.Span, readTimestamp hlc.Timesta
 	if !state.Descriptor.GetKeySpan().ContainsSpan(span) {
 		return nil, state.makeWrongShardError(span)
 	}
-	if oldest := state.GetOldestPrepared(span); readTimestamp > state.HighestTimestamp || oldest != 0 && oldest < readTimestamp {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d cannot serve read timestamp %d yet: highest applied timestamp %d, oldest prepared timestamp %d",
-			state.Descriptor.Id, readTimestamp, state.HighestTimestamp, oldest)
+	if blocking := state.FindBlockingWrite(span, readTimestamp.Add(-1)); readTimestamp > state.HighestTimestamp || blocking != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d cannot serve read timestamp %d yet: highest applied timestamp %d, overlapping prepared timestamp %d",
+			state.Descriptor.Id, readTimestamp, state.HighestTimestamp, blocking.GetTimestamp())
 	}
 	view := machine.tree.AcquireView()
 	if view == nil {

@@ -36,21 +36,19 @@ type State struct {
 	Receipts []*shardpb.Receipt
 }
 
-// GetOldestPrepared returns the lowest timestamp among the prepared writes that overlap span and
-// may commit at or below HighestTimestamp, or zero. That excludes a write that this shard has yet
-// to decide: its commit timestamp is that of a later entry here.
-func (state *State) GetOldestPrepared(span keyspan.Span) hlc.Timestamp {
-	var oldest hlc.Timestamp
-	for _, prepared := range state.Prepared {
-		timestamp := hlc.Timestamp(prepared.Timestamp)
-		if (oldest != 0 && timestamp >= oldest) || !prepared.Overlaps(span) {
+// FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or
+// below readTimestamp, or nil. readTimestamp is at most HighestTimestamp, so a write that this shard
+// has yet to decide does not qualify: its commit timestamp is that of a later entry here.
+func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Timestamp) (newest *PreparedWrite) {
+	for _, prepared := range slices.Backward(state.Prepared) {
+		if hlc.Timestamp(prepared.Timestamp) > readTimestamp || prepared.Timestamp <= newest.GetTimestamp() || !prepared.Overlaps(span) {
 			continue
 		}
 		if pending := state.FindPending(prepared.GetRequestID()); pending == nil || pending.IsDecided() {
-			oldest = timestamp
+			newest = prepared
 		}
 	}
-	return oldest
+	return newest
 }
 
 // FindPending returns the pending write with the given ID, or nil.

@@ -62,7 +62,7 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		return err
 	}
 	if stored.code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
-		if !containsWrite(span, request) {
+		if !ContainsWrite(span, request) {
 			result.IsPending, result.Pending = true, machine.beginCrossShardWrite(request, timestamp)
 			return nil
 		}
@@ -82,7 +82,8 @@ func (result *Result) setAnswer(id tombstone.RequestID, stored storedResult) {
 	}
 }
 
-func containsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
+// ContainsWrite reports whether every key that request writes is in span.
+func ContainsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
 	for _, mutation := range request.Mutations {
 		if !span.ContainsKey(mutation.Key) {
 			return false

@@ -127,3 +127,24 @@ func TestFullDiskRefusesOnlyPuts(t *testing.T) {
 	require.NoError(t, filler.Truncate(0))
 	cluster.put("key", "value")
 }
+
+func TestUnfinishedCrossShardWritesAreBounded(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	leader := cluster.waitForLeader()
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.Split(testShardID, [][]byte{[]byte("m")}, []identity.ShardID{3}, done)
+	})
+	// These stores have no coordinator, so no cross-shard write finishes.
+	refusedCount := 0
+	for range 1100 {
+		request := cluster.makePut("a", "")
+		request.Write.LowestUnansweredSequence = 0
+		request.Write.Mutations = append(request.Write.Mutations, &pb.Mutation{Key: []byte("z")})
+		if cluster.sendRequest(leader, request, time.Millisecond).GetError().GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
+			refusedCount++
+		}
+	}
+	require.Equal(t, 1100-1024, refusedCount)
+	cluster.put("first", "newer")
+	require.Empty(t, cluster.get("a"))
+}

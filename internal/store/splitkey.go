@@ -77,18 +77,30 @@ func (load *loadSamples) findSplitKey() (best []byte) {
 	var bestSideCount int
 	for index := minSideSampleCount; index <= len(extents)-minSideSampleCount; index++ {
 		key := findSeparator(extents[index-1].lowest, extents[index].lowest)
-		dividedCount := 0
-		for _, extent := range extents[:index] {
-			if bytes.Compare(extent.highest, key) >= 0 {
-				dividedCount++
-			}
-		}
 		sideCount := min(index, len(extents)-index, evenSideSampleCount)
-		if key != nil && dividedCount <= maxDividedSampleCount && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
+		if key != nil && !load.dividesRequests(key) && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
 			best, bestSideCount = key, sideCount
 		}
 	}
 	return best
+}
+
+// dividesRequests reports whether a split at key would make many recent requests cross shards.
+func (load *loadSamples) dividesRequests(key []byte) bool {
+	dividedCount := 0
+	for _, extent := range load.extents {
+		if bytes.Compare(extent.lowest, key) < 0 && bytes.Compare(extent.highest, key) >= 0 {
+			dividedCount++
+		}
+	}
+	return dividedCount*sampleCount > maxDividedSampleCount*len(load.extents)
+}
+
+// DividesRequests reports whether a split of the shard at key would make many of its recent
+// requests cross shards.
+func (store *Store) DividesRequests(id identity.ShardID, key []byte) bool {
+	local := store.shardsByID[id]
+	return local != nil && local.load.dividesRequests(key)
 }
 
 // findSeparator returns the shortest prefix of upper that is above lower, or nil if they are equal.
