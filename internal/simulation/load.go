@@ -60,7 +60,11 @@ func (cluster *cluster) startRandomCall() {
 	}
 	client := drawElement(cluster.random, cluster.clients...)
 	if cluster.random.IntN(5) < 2 {
-		client.runRead(cluster.drawRead(), func(*pb.Error) {})
+		client.runRead(cluster.drawRead(), func(failure *pb.Error) {
+			if failure == nil && cluster.isFaultPhase() {
+				cluster.followRead(&cluster.history.reads[len(cluster.history.reads)-1])
+			}
+		})
 		return
 	}
 	source, write := cutoffFromClient, cluster.drawWrite()
@@ -70,9 +74,23 @@ func (cluster *cluster) startRandomCall() {
 	client.runWrite(write, source, func(failure *pb.Error) {
 		// A call right after an acknowledgement tests the guarantees that follow from it.
 		if failure == nil && len(write.Mutations) > 0 && cluster.isFaultPhase() {
-			cluster.followWrite(drawElement(cluster.random, write.Mutations...).Key)
+			// The checker orders two calls only if one ends strictly before the other starts.
+			cluster.world.Schedule(time.Nanosecond, func() { cluster.followWrite(drawElement(cluster.random, write.Mutations...).Key) })
 		}
 	})
+}
+
+// followRead looks for the rest of a write that read has seen before its acknowledgement.
+func (cluster *cluster) followRead(read *checker.Read) {
+	for _, write := range cluster.history.writes {
+		if write.EndTime != 0 || !slices.ContainsFunc(read.Rows, func(row checker.Row) bool {
+			return slices.Contains(write.Mutations, checker.Mutation{Key: row.Key, Value: row.Value})
+		}) {
+			continue
+		}
+		request := &pb.Request{Get: &pb.GetRequest{Key: []byte(drawElement(cluster.random, write.Mutations...).Key)}}
+		cluster.world.Schedule(time.Nanosecond, func() { cluster.clients[0].runRead(request, func(*pb.Error) {}) })
+	}
 }
 
 // readFromRivalLeaders sends a latest read of key to each node that believes it leads the key's

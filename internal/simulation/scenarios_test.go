@@ -60,6 +60,24 @@ func TestDeposedLeaderServesNoLatestRead(t *testing.T) {
 	})
 }
 
+// The home shard has decided a write, and the participant has not heard of it.
+func TestLatestReadWaitsForAWriteThatAnotherShardHasShown(t *testing.T) {
+	runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+		home := scenario.listVoters()[0].node
+		scenario.client.runWrite(&pb.WriteRequest{Mutations: append(scenario.makePut(1).Mutations, scenario.makePut(9).Mutations...)}, cutoffFromClient, func(*pb.Error) {})
+		require.True(scenario.t, scenario.runUntil(func() bool { return home.Coordinator.GetStats().CommitCount > 0 }, time.Second))
+		for _, machine := range scenario.machines {
+			machine.process.SetTaskLatency(env.TaskLog, simenv.Latency{Min: 50 * time.Millisecond, Max: 50 * time.Millisecond})
+		}
+		for _, keyIndex := range []int{1, 9} {
+			require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+				scenario.client.runRead(&pb.Request{Get: &pb.GetRequest{Key: makeKey(keyIndex)}}, done)
+			}))
+			require.Len(scenario.t, scenario.history.reads[len(scenario.history.reads)-1].Rows, 1)
+		}
+	})
+}
+
 func TestShardResumesAfterAProcessRestartWithTwoNodesDead(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		voters := scenario.listVoters()

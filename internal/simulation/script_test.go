@@ -64,6 +64,7 @@ func (scenario *scenario) waitForCall(start func(done func(*pb.Error))) (failure
 	scenario.runUntil(func() bool { return isDone }, 2*time.Minute)
 	require.NoError(scenario.t, scenario.failure)
 	require.True(scenario.t, isDone)
+	scenario.runFor(time.Nanosecond) // The next call starts strictly later.
 	return failure
 }
 
