@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,14 +24,18 @@ const (
 	shardRowCount   = channelCount * channelRowCount
 )
 
-// randomText is the source of values and keys. It compresses 4:3 at best.
-var randomText = func() []byte {
+// getRandomText returns the source of values and keys, which compresses 4:3 at best. It is lazy,
+// because this executable is also the command that is timed.
+var getRandomText = sync.OnceValue(func() []byte {
 	raw := make([]byte, 6<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(raw)
 	return base64.RawURLEncoding.AppendEncode(nil, raw)
-}()
+})
 
-func drawText(length int) []byte { return randomText[rand.IntN(len(randomText)-length):][:length] }
+func drawText(length int) []byte {
+	text := getRandomText()
+	return text[rand.IntN(len(text)-length):][:length]
+}
 
 func formatChannel(shard, channel int) []byte {
 	return fmt.Appendf(nil, "%d/rows/%03d/", shard, channel)
