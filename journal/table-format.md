@@ -4,7 +4,7 @@
 
 The budget for one write call and its read is 80 µs over all five replicas. The first engine, on `pebble/v2/sstable`, took
 59 µs of that alone in `BenchmarkMessaging`. In its profile the sstable writer was 15% of the time, of which compression was
-under a third, and opening and seeking one iterator per table was more than a third of each scan.
+under a third, and opening and positioning the iterators was more than a third of each scan.
 
 ## Measurements
 

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// Chunks double in size, so that a buffer with few entries stays small.
-	minChunkBytes = 512
-	maxChunkBytes = 64 << 10
-	// A larger record gets a chunk of its own.
-	maxSharedRecordBytes = maxChunkBytes / 8
+	// A new chunk is this fraction of the buffer, so that a small buffer wastes little and a large one
+	// has a short list of chunks. A record that would fill this fraction of one gets a chunk of its own.
+	chunkDivisor  = 8
+	minChunkBytes = 1 << 10
+	offsetBits    = 19
+	maxChunkBytes = 1 << offsetBits
 
 	// indexBytesPerEntry is what an entry may cost in references and index nodes, or while it is sorted.
 	indexBytesPerEntry = 48
@@ -49,13 +50,15 @@ type writeBuffer struct {
 	hasNewRecords atomic.Bool
 }
 
-// recordReference is a chunk index (32 bits), the number of bytes to prefetch (16) and an offset (16).
+// recordReference is a chunk index (32 bits), the number of bytes to prefetch, and an offset (offsetBits).
 type recordReference uint64
+
+func (reference recordReference) getPrefetchBytes() uint32 { return uint32(reference) >> offsetBits }
 
 type chunkList [][]byte
 
 func (chunks chunkList) getRecord(reference recordReference) []byte {
-	return chunks[reference>>32][uint16(reference):]
+	return chunks[reference>>32][reference%maxChunkBytes:]
 }
 
 func (chunks chunkList) getKey(reference recordReference) []byte {
@@ -63,12 +66,12 @@ func (chunks chunkList) getKey(reference recordReference) []byte {
 }
 
 func (chunks chunkList) prefetchRecord(reference recordReference) {
-	prefetch.LoadSlice(chunks.getRecord(reference)[:uint16(reference>>16)])
+	prefetch.LoadSlice(chunks.getRecord(reference)[:reference.getPrefetchBytes()])
 }
 
 func (chunks chunkList) prefetchKey(reference recordReference) {
 	const headerAndKeyBytes = 48
-	prefetch.LoadSlice(chunks.getRecord(reference)[:min(uint16(reference>>16), headerAndKeyBytes)])
+	prefetch.LoadSlice(chunks.getRecord(reference)[:min(reference.getPrefetchBytes(), headerAndKeyBytes)])
 }
 
 func (buffer *writeBuffer) isEmpty() bool { return len(buffer.references) == 0 }
@@ -81,21 +84,25 @@ func (buffer *writeBuffer) addEntry(entry *table.Entry) (growth int64) {
 	size := entry.GetRecordSize()
 	buffer.appendMutex.Lock()
 	chunk, offset := buffer.openChunk, buffer.openOffset
-	switch {
+	switch chunkBytes := min(max(int(buffer.memoryBytes/chunkDivisor), minChunkBytes), maxChunkBytes); {
 	case len(buffer.chunks) > 0 && offset+size <= len(buffer.chunks[chunk]):
 		buffer.openOffset += size
-	case len(buffer.chunks) > 0 && size > maxSharedRecordBytes:
+	case len(buffer.chunks) > 0 && size > chunkBytes/chunkDivisor:
 		chunk, offset, growth = len(buffer.chunks), 0, buffer.addChunk(size)
 	default:
 		chunk, offset = len(buffer.chunks), 0
-		growth = buffer.addChunk(max(size, min(maxChunkBytes, minChunkBytes<<min(chunk, 10))))
+		growth = buffer.addChunk(max(size, chunkBytes))
 		buffer.openChunk, buffer.openOffset = chunk, size
 	}
 	entry.AppendRecord(buffer.chunks[chunk][offset:offset])
+	// Unlocking waits for the stores, so the space of the next records is loaded ahead.
+	if free := buffer.chunks[chunk][offset+size:]; len(free) > 2*maxPrefetchBytes {
+		prefetch.LoadSlice(free[maxPrefetchBytes:][:min(size, maxPrefetchBytes)])
+	}
 	if buffer.isEmpty() || entry.Timestamp < buffer.minTimestamp {
 		buffer.minTimestamp = entry.Timestamp
 	}
-	buffer.references = append(buffer.references, recordReference(chunk<<32|min(size, maxPrefetchBytes)<<16|offset))
+	buffer.references = append(buffer.references, recordReference(chunk<<32|min(size, maxPrefetchBytes)<<offsetBits|offset))
 	buffer.rawBytes += int64(len(entry.Key) + len(entry.Value))
 	if !buffer.hasNewRecords.Load() {
 		buffer.hasNewRecords.Store(true)

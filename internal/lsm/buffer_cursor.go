@@ -86,7 +86,7 @@ func (cursor *bufferCursor) readBatch() {
 	index := cursor.buffer.lockIndex()
 	cursor.chunks = index.chunks
 	hasEnd := !cursor.span.IsUnbounded() || (cursor.isResuming && cursor.isReverse)
-	cursor.isLastBatch = index.root == nil || cursor.collectRecords(index.root, index.height, true, hasEnd, nodeBounds{})
+	cursor.isLastBatch = index.root == nil || cursor.collectRecords(index.root, true, hasEnd, nodeBounds{})
 	cursor.buffer.indexMutex.Unlock()
 	for _, reference := range cursor.batch[:min(prefetchDistance, len(cursor.batch))] {
 		cursor.chunks.prefetchRecord(reference)
@@ -111,7 +111,7 @@ func (cursor *bufferCursor) findRange(current *node, hasStart, hasEnd bool) (low
 }
 
 // collectRecords adds the subtree's entries to the batch. It returns false if the batch is full.
-func (cursor *bufferCursor) collectRecords(current *node, level int, hasStart, hasEnd bool, bounds nodeBounds) bool {
+func (cursor *bufferCursor) collectRecords(current *node, hasStart, hasEnd bool, bounds nodeBounds) bool {
 	prefetch.LoadValue(current.children)
 	low, high := cursor.findRange(current, hasStart, hasEnd)
 	if current.children == nil {
@@ -129,20 +129,16 @@ func (cursor *bufferCursor) collectRecords(current *node, level int, hasStart, h
 	if cursor.isReverse {
 		position, step = high, -1
 	}
-	// A batch takes about this many leaves.
-	lookahead := 1
-	if level == 1 {
-		lookahead = 3
-	}
-	for prefetched := position; low <= position && position <= high; position += step {
-		for ; low <= prefetched && prefetched <= high && (prefetched-position)*step < lookahead; prefetched += step {
-			prefetchNode(current.children[prefetched], level == 1, (hasStart && prefetched == low) || (hasEnd && prefetched == high))
+	prefetch.LoadValue(current.children[position])
+	for ; low <= position && position <= high; position += step {
+		if next := position + step; low <= next && next <= high {
+			prefetch.LoadValue(current.children[next])
 		}
 		child, childBounds := current.children[position], bounds.narrowToChild(current, position)
 		if cursor.hiddenCutoff != 0 && cursor.isHidden(child, childBounds) {
 			continue
 		}
-		if !cursor.collectRecords(child, level-1, hasStart && position == low, hasEnd && position == high, childBounds) {
+		if !cursor.collectRecords(child, hasStart && position == low, hasEnd && position == high, childBounds) {
 			return false
 		}
 	}

@@ -23,8 +23,6 @@ type bufferIndex struct {
 	recordCount int
 	// root is nil while the index is empty.
 	root *node
-	// height counts the levels above the leaves.
-	height int
 }
 
 // node is a sorted array of records. In a leaf they are entries. In an inner node, record i is the
@@ -37,19 +35,8 @@ type node struct {
 	prefixLength int32
 	// maxTimestamp is at least that of every entry under the node.
 	maxTimestamp hlc.Timestamp
-	records      [nodeCapacity]recordReference
 	heads        [nodeCapacity]keyHead
-}
-
-// prefetchNode prefetches the fields of current before records, and the given arrays.
-func prefetchNode(current *node, needsRecords, needsHeads bool) {
-	prefetch.LoadValue(&current.count)
-	if needsRecords {
-		prefetch.LoadValue(&current.records)
-	}
-	if needsHeads {
-		prefetch.LoadValue(&current.heads)
-	}
+	records      [nodeCapacity]recordReference
 }
 
 // nodeBounds names the separators on both sides of a node. A node at an edge of the tree lacks one.
@@ -138,16 +125,12 @@ func (index *bufferIndex) prefetchPaths(group []recordReference) {
 	for member := range group {
 		path[member] = index.root
 	}
-	var slots [prefetchDistance]**node
-	for level := index.height; level > 0; level-- {
+	for path[0].children != nil {
 		for member, reference := range group {
+			prefetch.LoadValue(path[member].children)
 			position, _ := index.findKey(path[member], index.chunks.getKey(reference))
-			slots[member] = &path[member].children[position]
-			prefetch.LoadValue(slots[member])
-		}
-		for member := range group {
-			path[member] = *slots[member]
-			prefetchNode(path[member], level == 1, true)
+			path[member] = path[member].children[position]
+			prefetch.LoadValue(path[member])
 		}
 	}
 }
@@ -158,7 +141,6 @@ func (index *bufferIndex) insertRecord(reference recordReference) {
 	entry.DecodeRecord(index.chunks.getRecord(reference))
 	if index.root.count == nodeCapacity {
 		index.root = &node{children: &[nodeCapacity + 1]*node{index.root}, maxTimestamp: index.root.maxTimestamp}
-		index.height++
 	}
 	for current, bounds := index.root, (nodeBounds{}); ; {
 		current.maxTimestamp = max(current.maxTimestamp, entry.Timestamp)
@@ -226,7 +208,7 @@ func (index *bufferIndex) computeHeads(current *node, prefixLength int32) {
 
 func (index *bufferIndex) buildTree(sorted []recordReference) *node {
 	childSize := 1
-	for index.height = 0; childSize*bulkNodeCount < len(sorted); index.height++ {
+	for childSize*bulkNodeCount < len(sorted) {
 		childSize *= bulkNodeCount
 	}
 	return index.buildNode(sorted, 0, childSize)

@@ -1,15 +1,19 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/bits"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/minio/minlz"
+
+	"github.com/wilvane/tidemark/internal/prefetch"
 )
 
 // A block is a sequence of records. It is stored as
@@ -22,6 +26,9 @@ const (
 
 	blockHandleBytes = 12
 	filterBitsPerKey = 10
+
+	headerAndKeyBytes     = 48
+	maxPrefetchedTieCount = 16
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -81,17 +88,20 @@ func decodeStoredBlock(destination, stored []byte, offset int64) ([]byte, error)
 // child's last key, its timestamp the child's highest, and its value the child's handle and, for a
 // data block, its filter.
 type block struct {
-	keyIndex
+	// heads holds, for each record, the first 8 bytes of its key after prefix, padded with zeros.
+	// Searching them touches a few adjacent cache lines, instead of one line for each comparison.
+	heads  []uint64
+	prefix []byte
 	// children holds an index block's cached children.
 	children []atomic.Pointer[block]
 	// offsets holds the start of each record, and then len(data).
 	offsets []uint32
 	data    []byte
 
-	// The cache's mutex guards slot, which points to this block while it is cached, and cacheIndex.
-	slot         *atomic.Pointer[block]
-	cacheIndex   int32
 	isReferenced atomic.Bool
+	// The cache's mutex guards slot, which points to this block while it is cached, and cacheIndex.
+	slot       *atomic.Pointer[block]
+	cacheIndex int
 }
 
 func (current *block) getCount() int { return len(current.offsets) - 1 }
@@ -101,7 +111,7 @@ func (current *block) getRecord(index int) []byte { return current.data[current.
 func (current *block) getKey(index int) []byte { return GetRecordKey(current.getRecord(index)) }
 
 func (current *block) getMemoryBytes() int64 {
-	const overheadBytes = 320
+	const overheadBytes = 192
 	return int64(overheadBytes + cap(current.data) + cap(current.data)/16 + 4*cap(current.offsets) + 8*(len(current.heads)+len(current.children)))
 }
 
@@ -121,6 +131,100 @@ func (current *block) findOffsets(offsets []uint32, isIndex bool) error {
 	}
 	current.offsets = append(offsets, uint32(len(current.data)))
 	return nil
+}
+
+func (current *block) computeHeads() {
+	firstKey := current.getKey(0)
+	current.prefix = firstKey[:GetCommonPrefixLength(firstKey, current.getKey(current.getCount()-1))]
+	current.heads = make([]uint64, current.getCount())
+	for index := range current.heads {
+		key := current.getKey(index)
+		current.heads[index] = makeHead(key[min(len(current.prefix), len(key)):])
+	}
+}
+
+func makeHead(suffix []byte) uint64 {
+	if len(suffix) >= 8 {
+		return binary.BigEndian.Uint64(suffix)
+	}
+	var head uint64
+	for index, value := range suffix {
+		head |= uint64(value) << (56 - 8*index)
+	}
+	return head
+}
+
+// GetCommonPrefixLength returns the number of leading bytes that left and right share.
+func GetCommonPrefixLength(left, right []byte) int {
+	length := 0
+	for length < len(left) && length < len(right) && left[length] == right[length] {
+		length++
+	}
+	return length
+}
+
+func (current *block) prefetchSearch() {
+	prefetch.LoadSlice(current.prefix)
+	prefetch.LoadSlice(current.heads)
+	if current.children == nil {
+		prefetch.LoadSlice(current.offsets)
+	}
+}
+
+func (current *block) prefetchRecord(index, maxBytes int) {
+	record := current.data[current.offsets[index]:current.offsets[index+1]]
+	prefetch.LoadSlice(record[:min(len(record), maxBytes)])
+}
+
+// findKey returns the index of the first record whose key is at or above key.
+func (current *block) findKey(key []byte) int {
+	low, high := 0, current.getCount()
+	if current.heads != nil {
+		if order := bytes.Compare(key[:min(len(key), len(current.prefix))], current.prefix); order < 0 {
+			return low
+		} else if order > 0 {
+			return high
+		}
+		suffix := key[len(current.prefix):]
+		head := makeHead(suffix)
+		low = findHead(current.heads, head)
+		// A key with the same head starts with a short suffix, unless that ends like padding.
+		if low == high || current.heads[low] != head || len(suffix) == 0 || (len(suffix) <= 8 && suffix[len(suffix)-1] != 0) {
+			return low
+		}
+		if head+1 != 0 {
+			high = low + findHead(current.heads[low:], head+1)
+		}
+	}
+	// Once few records are left, they are loaded together rather than one after another.
+	for isPrefetched := current.heads == nil; low < high; {
+		if !isPrefetched && high-low <= maxPrefetchedTieCount {
+			for index := low; index < high; index++ {
+				current.prefetchRecord(index, headerAndKeyBytes)
+			}
+			isPrefetched = true
+		}
+		if middle := (low + high) / 2; bytes.Compare(current.getKey(middle), key) < 0 {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// findHead returns the index of the first of heads, which is not empty, at or above head.
+func findHead(heads []uint64, head uint64) int {
+	base := 0
+	for count := len(heads); count > 1; count -= count / 2 {
+		// The subtraction's borrow replaces a branch that cannot be predicted.
+		_, isBelow := bits.Sub64(heads[base+count/2], head, 0)
+		base += (count / 2) & -int(isBelow)
+	}
+	if heads[base] < head {
+		base++
+	}
+	return base
 }
 
 // A filter is a Bloom filter of 64-bit words, in which a key sets five bits of one word.

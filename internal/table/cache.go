@@ -43,7 +43,7 @@ func (cache *blockCache) addBlock(slot *atomic.Pointer[block], loaded *block) {
 			cache.evictLocked(candidate)
 		}
 	}
-	loaded.slot, loaded.cacheIndex = slot, int32(len(cache.blocks))
+	loaded.slot, loaded.cacheIndex = slot, len(cache.blocks)
 	cache.blocks = append(cache.blocks, loaded)
 	cache.usedBytes += size
 	slot.Store(loaded)

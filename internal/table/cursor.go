@@ -39,11 +39,10 @@ type blockRange struct {
 type descent struct {
 	child            *block
 	hasStart, hasEnd bool
-	start, end       keySearch
 }
 
 func (current *blockRange) makeDescent(child *block, index int) descent {
-	return descent{child: child, hasStart: index == current.startIndex, hasEnd: index == current.endIndex}
+	return descent{child, index == current.startIndex, index == current.endIndex}
 }
 
 func (current *blockRange) peekIndex(isReverse bool) int {
@@ -89,8 +88,7 @@ type Cursor struct {
 func (cursor *Cursor) Open(table *Table, span keyspan.Span, mode Mode) {
 	cursor.table, cursor.span, cursor.mode = table, span, mode
 	if !span.IsEmpty() {
-		cursor.descent = descent{child: table.root, hasStart: len(span.Start) > 0, hasEnd: !span.IsUnbounded()}
-		prefetch.LoadValue(table.root)
+		cursor.descent = descent{table.root, len(span.Start) > 0, !span.IsUnbounded()}
 	}
 }
 
@@ -101,7 +99,7 @@ func SeekTogether(cursors []Cursor) {
 		isDescending = false
 		for index := range cursors {
 			if child := cursors[index].descent.child; child != nil {
-				cursors[index].beginDescent()
+				child.prefetchSearch()
 				child.markReferenced()
 			}
 		}
@@ -214,35 +212,24 @@ func (cursor *Cursor) isChildHidden(parent *block, index int) bool {
 	return cursor.isInHiddenInterval(parent.getKey(index))
 }
 
-func (cursor *Cursor) beginDescent() {
-	step := &cursor.descent
-	if step.hasStart {
-		step.start = step.child.beginSearch(cursor.span.Start)
-	}
-	if step.hasEnd {
-		step.end = step.child.beginSearch(cursor.span.End)
-	}
-	if cursor.isStreaming && step.child.children == nil {
-		prefetch.LoadSlice(step.child.offsets)
-	}
-}
-
 // enterBlock completes cursor.descent, and prefetches what the next step reads.
 func (cursor *Cursor) enterBlock() {
 	child, isReverse := cursor.descent.child, cursor.mode == ModeReverse
 	entered := blockRange{block: child, high: child.getCount(), startIndex: -1, endIndex: -1}
 	if cursor.descent.hasStart {
-		entered.low = child.finishSearch(cursor.descent.start, cursor.span.Start)
+		entered.low = child.findKey(cursor.span.Start)
 		entered.startIndex = entered.low
 	}
 	if cursor.descent.hasEnd {
-		entered.high = child.finishSearch(cursor.descent.end, cursor.span.End)
+		entered.high = child.findKey(cursor.span.End)
 		entered.endIndex = entered.high
 	}
 	cursor.descent.child = nil
 	if len(cursor.path) < cursor.table.height {
 		// The first child whose last key is past the span may start within it.
-		entered.high = min(entered.high+1, child.getCount())
+		if entered.high = min(entered.high+1, child.getCount()); entered.low < entered.high {
+			prefetch.LoadValue(&child.children[entered.peekIndex(isReverse)])
+		}
 		cursor.path = append(cursor.path, entered)
 		return
 	}
@@ -285,7 +272,9 @@ func (cursor *Cursor) enterNextBlock() bool {
 			prefetch.LoadValue(parent.children[parent.peekIndex(cursor.mode == ModeReverse)].Load())
 		}
 	}
-	cursor.beginDescent()
+	if cursor.mode != ModeBulk {
+		cursor.descent.child.prefetchSearch()
+	}
 	cursor.enterBlock()
 	return true
 }

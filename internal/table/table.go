@@ -192,7 +192,7 @@ func (reader *blockReader) readBlock(table *Table, handle blockHandle, isIndex b
 		return nil, err
 	}
 	loaded.offsets = slices.Clone(loaded.offsets)
-	loaded.buildKeyIndex()
+	loaded.computeHeads()
 	if isIndex {
 		loaded.children = make([]atomic.Pointer[block], loaded.getCount())
 	}
