@@ -1,6 +1,7 @@
 package directory_test
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -285,4 +286,26 @@ func TestStaleReplicasDoNotRecreateTheirShard(t *testing.T) {
 			require.Zero(t, former.Store.GetRoute(dataShardID).GetLeaderNodeId(), "node %d", former.id)
 		}
 	}
+}
+
+var largeNodeCount = flag.Int("nodes", 0, "the cluster size of TestLargeClusterPreSplits, which is skipped if zero")
+
+func TestLargeClusterPreSplits(t *testing.T) {
+	if *largeNodeCount == 0 {
+		t.Skip("takes minutes; run it with -nodes 1000")
+	}
+	const shardCount = 9000
+	cluster := newTestCluster(t, *largeNodeCount, directory.Tuning{})
+	leader := cluster.getDirectoryLeader()
+	elapsed := cluster.preSplit(shardCount)
+	require.Len(t, cluster.listDescriptors(), shardCount+1)
+	t.Logf("pre-split: %v of virtual time; first leader: %+v", elapsed, leader.Directory.GetStats())
+	cluster.world.RunFor(20 * time.Second)
+	cluster.waitUntil("every shard is placed", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
+	for _, target := range cluster.nodes {
+		require.LessOrEqual(t, target.Liveness.GetStats().WatchedCount, 24)
+	}
+	cluster.writeRows(100)
+	cluster.requireRows(cluster.nodes[0], 100)
+	t.Logf("%d moves and %d transfers in all", cluster.sumStats(getMoveCount), cluster.sumStats(getTransferCount))
 }
