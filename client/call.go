@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -140,7 +141,9 @@ func (call *call) dispatch() {
 	var connection *connection
 	if connection, call.isDirect = call.selectConnection(); connection == nil {
 		call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute()))
-	} else if err := connection.enqueue(call); err != nil {
+	} else if err := connection.enqueue(call); errors.Is(err, errCongested) {
+		call.finish(nil, &Error{Code: pb.ErrorCode_ERROR_CODE_OVERLOADED, Message: connection.congestionMessage})
+	} else if err != nil {
 		call.handleFailure(routing.NewTransportError(connection.node, err, false))
 	}
 }

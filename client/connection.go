@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"runtime"
 	"sync"
@@ -36,13 +37,18 @@ const (
 	maxReconnectDelay = 500 * time.Millisecond
 )
 
-var errNodeRemoved = errors.New("the node left the cluster or changed its address")
+var (
+	errNodeRemoved = errors.New("the node left the cluster or changed its address")
+	errCongested   = errors.New("the connection is congested")
+)
 
 // connection is the stream to one node. It connects on first use, and reconnects until it is closed.
 type connection struct {
 	client  *Client
 	node    identity.NodeID
 	address string
+	// congestionMessage is formatted once, because refusals come at the highest rates.
+	congestionMessage string
 	// lifetime ends with close or Client.Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -67,6 +73,7 @@ type connection struct {
 
 func newConnection(client *Client, node identity.NodeID, address string) *connection {
 	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1)}
+	connection.congestionMessage = fmt.Sprintf("calls to node %d have waited over %v to be sent", node, maxQueueDelay)
 	connection.lifetime, connection.cancel = context.WithCancel(client.lifetime)
 	return connection
 }
@@ -139,6 +146,11 @@ func (connection *connection) enqueue(call *call) error {
 		connection.mutex.Unlock()
 		return err
 	}
+	// A silent node is not overloaded but failing, and its calls move to the next leader.
+	if now := call.attemptTime; connection.pending.isCongested(now) && call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
+		connection.mutex.Unlock()
+		return errCongested
+	}
 	isFirst := connection.pending.unsentTag == connection.pending.getEndTag()
 	connection.pending.calls = append(connection.pending.calls, call)
 	connection.mutex.Unlock()
@@ -174,7 +186,15 @@ func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []
 			}
 		}
 	}
+	connection.resumeSender()
 	return withdrawn
+}
+
+// resumeSender is called, under mutex, when the window may have moved.
+func (connection *connection) resumeSender() {
+	if connection.pending.unsentTag < connection.pending.getEndTag() {
+		signal(connection.wake)
+	}
 }
 
 // reset ends the current session, so that a new TCP connection replaces it.
@@ -296,7 +316,10 @@ func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 		connection.mutex.Lock()
 		for _, response := range batch.Responses {
 			calls = append(calls, connection.pending.removeCall(response.Tag))
+			isOverloaded := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
+			connection.pending.window.recordResponse(response.Tag, connection.pending.unsentTag, isOverloaded)
 		}
+		connection.resumeSender()
 		connection.mutex.Unlock()
 		for index, call := range calls {
 			if call != nil { // A withdrawn attempt has no call.

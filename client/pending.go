@@ -8,6 +8,7 @@ type pendingCalls struct {
 	firstTag uint64
 	// unsentTag is the lowest tag that was not handed to the stream.
 	unsentTag uint64
+	window    sendWindow
 }
 
 // getEndTag returns the tag of the next call that is added.
@@ -28,11 +29,15 @@ func (pending *pendingCalls) removeCall(tag uint64) *call {
 		return nil
 	}
 	pending.calls[tag-pending.firstTag] = nil
+	if tag < pending.unsentTag {
+		pending.window.startTag = max(pending.window.startTag, tag+1)
+	}
 	for len(pending.calls) > 0 && pending.calls[0] == nil {
 		pending.calls = pending.calls[1:]
 		pending.firstTag++
 	}
 	pending.unsentTag = max(pending.unsentTag, pending.firstTag)
+	pending.window.startTag = max(pending.window.startTag, pending.firstTag)
 	return removed
 }
 
@@ -42,10 +47,11 @@ func (pending *pendingCalls) takeUnsent(attempts []attempt) (taken []attempt, si
 	for ; pending.unsentTag < pending.getEndTag(); pending.unsentTag++ {
 		call := pending.findCall(pending.unsentTag)
 		if call == nil {
+			pending.window.startTag++
 			continue
 		}
 		attemptSize := len(call.payload) + maxAttemptOverheadBytes
-		if size > 0 && size+attemptSize > maxMessageBytes {
+		if (size > 0 && size+attemptSize > maxMessageBytes) || pending.unsentTag >= pending.window.getEndTag() {
 			break
 		}
 		size += attemptSize

@@ -44,6 +44,8 @@ func runOverload(harness *Harness) {
 		process.Arguments = append([]string{"taskset", "--cpu-list", cores}, process.Arguments...)
 	}
 	config.Load.Concurrency = 16_384
+	// With small write buffers, flushes and compactions already run while the peak is measured.
+	config.NodeMemoryBytes = 512 << 20
 	peakRate := harness.startClusterAtPeak(config)
 	// Above the client's limit, excess calls are refused instead of waiting in the generator.
 	config.Load.Rate, config.Load.Concurrency = overloadFactor*peakRate, 2*client.DefaultMaxPendingCalls

@@ -57,7 +57,7 @@ func NewRunner(ctx context.Context, database Database, config Config) (*Runner, 
 	runner.SetRate(config.Rate)
 	runner.recorder = newRecorder(&runner.config, runner.population, runner.startTime)
 
-	const rowsPerStreamSecond, maxSaturatingStreamCount = 100_000, 8
+	const rowsPerStreamSecond, maxSaturatingStreamCount = 60_000, 8
 	streamCount := int(math.Ceil(config.Rate / rowsPerStreamSecond))
 	if config.Rate == 0 {
 		streamCount = min(max(1, runtime.GOMAXPROCS(0)/4), maxSaturatingStreamCount)

@@ -1,0 +1,50 @@
+package client
+
+import "time"
+
+const (
+	minWindowSize, maxWindowSize = 64, 4096
+	// responsesPerIncrease is how many responses that are not refusals widen the window by one.
+	responsesPerIncrease = 16
+	// maxQueueDelay is the wait for the window above which new calls are refused. It bounds the time
+	// that a backlog takes to drain after an overload.
+	maxQueueDelay = time.Second
+)
+
+// sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
+// in the client, where they cost the node nothing; otherwise, refusing the retries of a large
+// backlog takes all of the node's time. The unanswered calls of one stalled shard do not close the
+// window, because the responses of other shards move it. The zero value is fully open.
+type sendWindow struct {
+	// startTag is above every sent attempt that was answered or withdrawn.
+	startTag uint64
+	// reduction is maxWindowSize minus the window's size, in responses.
+	reduction int
+	// reducedTag is the first tag sent after the last reduction. Refusals below it belong to the same overload.
+	reducedTag uint64
+}
+
+func (window *sendWindow) getSize() int { return maxWindowSize - window.reduction/responsesPerIncrease }
+
+// getEndTag returns the lowest tag that may not be sent yet.
+func (window *sendWindow) getEndTag() uint64 { return window.startTag + uint64(window.getSize()) }
+
+// recordResponse halves the window once per overload, and otherwise widens it.
+func (window *sendWindow) recordResponse(tag, unsentTag uint64, isOverloaded bool) {
+	switch {
+	case !isOverloaded:
+		window.reduction = max(window.reduction-1, 0)
+	case tag >= window.reducedTag:
+		window.reduction = (maxWindowSize - max(window.getSize()/2, minWindowSize)) * responsesPerIncrease
+		window.reducedTag = unsentTag
+	}
+}
+
+// isCongested reports whether more than a full window of calls is unsent, the oldest for over maxQueueDelay.
+func (pending *pendingCalls) isCongested(now time.Duration) bool {
+	if pending.getEndTag()-pending.unsentTag <= maxWindowSize {
+		return false
+	}
+	oldest := pending.findCall(pending.unsentTag)
+	return oldest != nil && now-oldest.attemptTime > maxQueueDelay
+}
