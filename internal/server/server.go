@@ -90,7 +90,8 @@ func Run(ctx context.Context, config Config) error {
 		osenv.EnableHugePages(config.MemoryBytes / 4 * 3)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(config.MemoryBytes)
+		// The resident part of the executable is outside the runtime's limit.
+		debug.SetMemoryLimit(config.MemoryBytes - min(config.MemoryBytes/8, 32<<20))
 	}
 	osenv.RaiseTimerSlack()
 	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
