@@ -1,0 +1,60 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// makeValidRecord has a put that ties with a purge, a put that survives it, an abandoned batch, and
+// a precondition.
+func makeValidRecord() *record {
+	acknowledge := func(commit uint64) writeResult { return writeResult{outcome: outcomeAcknowledged, commit: commit} }
+	purged := writeResult{outcome: outcomeAcknowledged, commit: 30, cutoff: 10, purgeID: "purge"}
+	return &record{
+		writes: []*writeRecord{
+			{id: 1, puts: []string{"a"}, startTime: 1, endTime: 2, writeResult: acknowledge(10), repeatedResults: []writeResult{acknowledge(10)}},
+			{id: 2, puts: []string{"b"}, startTime: 4, endTime: 5, writeResult: acknowledge(20)},
+			{id: 3, rangeDeletes: []span{{"a", "c"}}, hasDefaultCutoff: true, name: "job", startTime: 3, endTime: 6, writeResult: purged, repeatedResults: []writeResult{purged}},
+			{id: 4, puts: []string{"c", "marker"}, markerKey: "marker", startTime: 7, endTime: 8},
+			{id: 5, deletes: []string{"b"}, precondition: &precondition{"b", 20}, startTime: 11, endTime: 12, writeResult: acknowledge(50)},
+		},
+		reads: []*readRecord{
+			{span: span{"a", "z"}, pageTimestamps: []uint64{40, 40}, startTime: 9, endTime: 10, rows: []row{{"b", 2, 20}, {"c", 4, 40}, {"marker", 4, 40}}},
+			{span: span{"a", "z"}, requestedTimestamp: 29, pageTimestamps: []uint64{29}, replicaNode: 2, isReverse: true, rows: []row{{"b", 2, 20}, {"a", 1, 10}}},
+			{span: makeKeySpan("c"), pageTimestamps: []uint64{40}, startTime: 11, endTime: 12, rows: []row{{"c", 4, 40}}},
+		},
+		receipts: map[string]receipt{"purge": {30, 10}},
+	}
+}
+
+func TestEachWrongAnswerBreaksItsPromise(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		damage   func(*record)
+		expected []promise
+	}{
+		"none":                      {func(*record) {}, nil},
+		"tie survives":              {func(record *record) { record.reads[0].rows = append([]row{{"a", 1, 10}}, record.reads[0].rows...) }, []promise{promiseRule}},
+		"later put is lost":         {func(record *record) { record.reads[0].rows = record.reads[0].rows[1:] }, []promise{promiseRule}},
+		"half of a batch":           {func(record *record) { record.reads[0].rows = slices.Delete(record.reads[0].rows, 1, 2) }, []promise{promiseRule}},
+		"pages differ in timestamp": {func(record *record) { record.reads[0].pageTimestamps[1]++ }, []promise{promiseRule}},
+		"purge acts before commit":  {func(record *record) { record.reads[1].rows = record.reads[1].rows[:1] }, []promise{promiseReplicas}},
+		"read goes back":            {func(record *record) { record.reads[2].pageTimestamps, record.reads[2].rows = []uint64{39}, nil }, []promise{promiseFreshness}},
+		"read misses a write":       {func(record *record) { record.reads[0].startTime = 13 }, []promise{promiseFreshness}},
+		"write below a purge":       {func(record *record) { record.writes[1].startTime = 7 }, []promise{promiseWriteOrder}},
+		"cutoff misses a write":     {func(record *record) { record.writes[2].startTime = 6 }, []promise{promiseCutoff}},
+		"retry applies again":       {func(record *record) { record.writes[0].repeatedResults[0].commit++ }, []promise{promiseRetries}},
+		"name applies again":        {func(record *record) { record.writes[2].repeatedResults[0].cutoff++ }, []promise{promiseNames}},
+		"false precondition passes": {func(record *record) { record.writes[4].precondition.timestamp = 0 }, []promise{promisePreconditions}},
+		"receipt is lost":           {func(record *record) { clear(record.receipts) }, []promise{promiseReceipts}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			damaged, results := makeValidRecord(), newReport()
+			testCase.damage(damaged)
+			checkRecord(damaged, results)
+			require.Equal(t, testCase.expected, slices.Sorted(maps.Keys(results.violations)))
+		})
+	}
+}

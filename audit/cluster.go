@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+const (
+	nodeCount       = 7
+	history         = 20 * time.Second
+	erasureDeadline = 50 * time.Second
+	// recoveryTimeout is how long the cluster may take to become healthy after a fault has ended.
+	recoveryTimeout = time.Minute
+)
+
+// node is one address and data directory. Only the fault injector uses process.
+type node struct {
+	address, directory string
+	connection         *grpc.ClientConn
+	process            *exec.Cmd
+	exited             chan struct{}
+	// id changes when the data directory is wiped.
+	id atomic.Uint32
+	// restoreTime is the Unix time in nanoseconds at which an old copy last replaced the directory.
+	restoreTime atomic.Int64
+}
+
+// cluster runs "tidemark start" processes.
+type cluster struct {
+	binary string
+	nodes  []*node
+	id     uint64
+	// hasFailed is set once the cluster has not recovered from a fault. Nothing is retried after that.
+	hasFailed atomic.Bool
+}
+
+// requireNoError ends the run after a failure of the auditor itself.
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func newCluster(binary, directory string, basePort int) *cluster {
+	created := &cluster{binary: binary}
+	for index := range nodeCount {
+		added := &node{address: fmt.Sprintf("127.0.0.1:%d", basePort+index), directory: filepath.Join(directory, fmt.Sprint("node-", index))}
+		var err error
+		added.connection, err = grpc.NewClient("passthrough:///"+added.address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(17<<20)),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 5 * time.Second}))
+		requireNoError(err)
+		created.nodes = append(created.nodes, added)
+	}
+	return created
+}
+
+func joinAddresses(nodes []*node) string {
+	var addresses []string
+	for _, listed := range nodes {
+		addresses = append(addresses, listed.address)
+	}
+	return strings.Join(addresses, ",")
+}
+
+func (cluster *cluster) pickNode() *node { return cluster.nodes[rand.IntN(len(cluster.nodes))] }
+
+func (cluster *cluster) startNodes(nodes ...*node) {
+	for _, started := range nodes {
+		log, err := os.OpenFile(started.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		requireNoError(err)
+		process := exec.Command(cluster.binary, "start", "--data-dir", started.directory, "--listen", started.address,
+			"--join", joinAddresses(cluster.nodes[:5]), "--split-keys", "t04/,t08/k20,t12/", "--memory", "128MiB",
+			"--history", history.String(), "--erasure-deadline", erasureDeadline.String())
+		process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4")
+		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		requireNoError(errors.Join(process.Start(), log.Close()))
+		exited := make(chan struct{})
+		started.process, started.exited = process, exited
+		go func() {
+			_ = process.Wait() // isRunning reports an exit that nobody caused.
+			close(exited)
+		}()
+	}
+}
+
+func (node *node) isRunning() bool {
+	select {
+	case <-node.exited:
+		return false
+	default:
+		return node.process != nil
+	}
+}
+
+func signalNodes(signal syscall.Signal, nodes ...*node) {
+	for _, target := range nodes {
+		if target.isRunning() {
+			_ = target.process.Process.Signal(signal) // It fails only if the process has just exited.
+		}
+	}
+}
+
+func killNodes(nodes ...*node) {
+	signalNodes(syscall.SIGKILL, nodes...)
+	for _, killed := range nodes {
+		if killed.process != nil {
+			<-killed.exited
+		}
+		killed.process = nil
+	}
+}
+
+// removeWitnesses does what a reboot does to the file that docs/formats/log.md describes.
+func (cluster *cluster) removeWitnesses(nodes ...*node) error {
+	var err error
+	for _, rebooted := range nodes {
+		err = errors.Join(err, os.Remove(fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id, rebooted.id.Load())))
+	}
+	return err
+}
+
+// runCommand runs the command line against the cluster, and decodes its output into result unless that is nil.
+func (cluster *cluster) runCommand(result any, arguments ...string) error {
+	command := exec.Command(cluster.binary, append(arguments, "--output", "json", "--timeout", "10s", "--endpoints", joinAddresses(cluster.nodes))...)
+	var diagnostics strings.Builder
+	command.Stderr = &diagnostics
+	output, err := command.Output()
+	if err != nil {
+		return fmt.Errorf("tidemark %s: %w: %s%s", strings.Join(arguments, " "), err, output, &diagnostics)
+	}
+	if result == nil {
+		return nil
+	}
+	return json.Unmarshal(output, result)
+}
+
+func (node *node) getRoutes() (*pb.GetRoutesResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	return pb.NewKeyValueClient(node.connection).GetRoutes(ctx, &pb.GetRoutesRequest{})
+}
+
+// checkHealth returns nil if every node answers and every shard tolerates two failures.
+func (cluster *cluster) checkHealth() error {
+	for _, asked := range cluster.nodes {
+		routes, err := asked.getRoutes()
+		if err != nil {
+			return fmt.Errorf("node %s: %w", asked.address, err)
+		}
+		cluster.id = routes.ClusterId
+		asked.id.Store(routes.NodeId)
+	}
+	var status struct {
+		ToleratedFailureCount int `json:"tolerated_failure_count"`
+	}
+	err := cluster.runCommand(&status, "status")
+	if err == nil && status.ToleratedFailureCount < 2 {
+		err = fmt.Errorf("the cluster tolerates %d failures, expected 2", status.ToleratedFailureCount)
+	}
+	return err
+}
+
+// retryUntilSuccess returns the last error of operation if it keeps failing for timeout.
+func (cluster *cluster) retryUntilSuccess(timeout time.Duration, operation func() error) error {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
+		if err := operation(); err == nil || time.Now().After(deadline) || cluster.hasFailed.Load() {
+			return err
+		}
+	}
+}
+
+// startRepeating calls step until ctx ends.
+func startRepeating(ctx context.Context, group *sync.WaitGroup, pause time.Duration, step func()) {
+	group.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(pause) {
+			step()
+		}
+	})
+}

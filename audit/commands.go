@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// auditImport exports a row, purges it and imports the export at once, all by the command line.
+// Its keys lie outside allKeys. A command that fails, as it may during a fault, ends the check.
+func (run *auditRun) auditImport() {
+	prefix := fmt.Sprintf("%c/%d/", "ax"[rand.IntN(2)], run.lastWriteID.Add(1))
+	path := filepath.Join(run.directory, fmt.Sprintf("export-%d.jsonl", rand.Uint64()))
+	defer os.Remove(path)
+	var scan struct{ Rows []any }
+	for _, arguments := range [][]string{
+		{"put", prefix + "row", "value"},
+		{"export", "--prefix", prefix, path, "--hold", "1s"},
+		{"delete-range", "--prefix", prefix, "--yes"},
+		{"import", path},
+	} {
+		if run.runCommand(nil, arguments...) != nil {
+			return
+		}
+	}
+	if run.runCommand(&scan, "scan", "--prefix", prefix) == nil {
+		run.checkPromise(promiseImport, len(scan.Rows) == 0, "at time %v, import restored the purged rows %v", run.record.getTime(), scan.Rows)
+	}
+}
+
+// auditLimits sends invalid writes. Each also puts a value that no read may return.
+func (run *auditRun) auditLimits() {
+	key := makeKey(0, 0)
+	for name, invalidate := range map[string]func(*pb.WriteRequest){
+		"long key":      func(write *pb.WriteRequest) { write.Mutations[1].Key = make([]byte, 8<<10+1) },
+		"large value":   func(write *pb.WriteRequest) { write.Mutations[1].Value = make([]byte, 4<<20+1) },
+		"repeated key":  func(write *pb.WriteRequest) { write.Mutations[1].Key = []byte(key) },
+		"inverted span": func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"u", "t"}) },
+		"empty bound":   func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"t", ""}) },
+		"cutoff in milliseconds": func(write *pb.WriteRequest) {
+			write.RangeDeletes, write.Cutoff = convertSpans(allKeys), uint64(time.Now().UnixMilli())
+		},
+		"future cutoff": func(write *pb.WriteRequest) {
+			write.RangeDeletes, write.Cutoff = convertSpans(allKeys), uint64(time.Now().Add(time.Hour).UnixNano())
+		},
+	} {
+		write := makeWriteRequest(&writeRecord{id: run.lastWriteID.Add(1), puts: []string{key, makeKey(0, 1)}}, newRequestID())
+		invalidate(write)
+		_, _, err := run.sendRequest(&pb.Request{Write: write}, callTimeout)
+		run.checkPromise(promiseLimits, getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a write with a %s returned %v", name, err)
+	}
+}
+
+// readFinalState reads every row: once from the leaders, which reveals the abandoned writes, and
+// then from each voter.
+func (run *auditRun) readFinalState() {
+	err := run.retryUntilSuccess(recoveryTimeout, func() error {
+		final, err := run.runRead(readRecord{span: allKeys}, 1000, false)
+		if err != nil {
+			return err
+		}
+		routes, err := run.pickNode().getRoutes()
+		for _, route := range routes.GetRoutes() {
+			bounds := getShardSpan(route.Shard)
+			for _, replica := range route.Shard.Replicas {
+				if err == nil && bounds.start < bounds.end && replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER {
+					_, err = run.runRead(readRecord{span: bounds, requestedTimestamp: final.pageTimestamps[0], replicaNode: uint32(replica.Id)}, 1000, false)
+				}
+			}
+		}
+		return err
+	})
+	run.checkPromise(promiseRecovery, err == nil, "the final read failed: %v", err)
+	err = run.retryUntilSuccess(recoveryTimeout, func() error { return run.runCommand(nil, "verify") })
+	run.checkPromise(promiseReplicas, err == nil, "%v", err)
+}
+
+func (run *auditRun) listReceipts() {
+	run.record.receipts = map[string]receipt{}
+	for request, hasMore := (&pb.ListPurgesRequest{Limit: 5000}), true; hasMore; {
+		var page *pb.ListPurgesResponse
+		err := run.retryUntilSuccess(recoveryTimeout, func() (err error) {
+			ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+			defer cancel()
+			page, err = pb.NewPurgesClient(run.pickNode().connection).ListPurges(ctx, request)
+			return err
+		})
+		run.checkPromise(promiseRecovery, err == nil, "list the receipts: %v", err)
+		for _, purge := range page.GetPurges() {
+			run.record.receipts[purge.Id] = receipt{purge.CommitTimestamp, purge.Cutoff}
+		}
+		request.PageToken = page.GetNextPageToken()
+		hasMore = request.PageToken != ""
+	}
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// findValues returns the files of nodes that hold the end of one of values.
+func findValues(nodes []*node, values ...[]byte) (paths []string) {
+	for _, searched := range nodes {
+		// Files come and go during the search, so errors are expected.
+		_ = filepath.WalkDir(searched.directory, func(path string, _ fs.DirEntry, _ error) error {
+			content, _ := os.ReadFile(path)
+			for _, value := range values {
+				if bytes.Contains(content, value[len(value)-32:]) {
+					paths = append(paths, path)
+					break
+				}
+			}
+			return nil
+		})
+	}
+	return paths
+}
+
+// runToEnd records write, and retries it until its answer is final.
+func (run *auditRun) runToEnd(write *writeRecord) *writeRecord {
+	write.id, write.startTime = run.lastWriteID.Add(1), run.record.getTime()
+	write.writeResult = run.finishWrite(makeWriteRequest(write, newRequestID()), newRequestID)
+	write.endTime = run.record.getTime()
+	run.record.addWrite(write)
+	return write
+}
+
+// auditErasure stores three values on random shards, and overwrites, deletes and purges one each.
+// Once the purge is reported erased, no file may hold any. It returns the time that the report took.
+func (run *auditRun) auditErasure(age time.Duration) time.Duration {
+	var keys []string
+	for range 3 {
+		keys = append(keys, fmt.Sprintf("t%02d/e%d", rand.IntN(tenantCount), run.lastWriteID.Add(1)))
+	}
+	put := run.runToEnd(&writeRecord{puts: keys})
+	var values [][]byte
+	for _, key := range keys {
+		values = append(values, makeValue(put.id, key))
+	}
+	time.Sleep(age)
+	// The search must be able to find a value, or its later result proves nothing.
+	err := run.retryUntilSuccess(10*time.Second, func() error {
+		if paths := findValues(run.nodes, values[2]); len(paths) < 3 {
+			return fmt.Errorf("the value of %s is in the files %v, expected at least 3", keys[2], paths)
+		}
+		return nil
+	})
+	run.checkPromise(promiseErasure, err == nil, "%v", err)
+	purge := run.runToEnd(&writeRecord{puts: keys[:1], deletes: keys[1:2], rangeDeletes: []span{makeKeySpan(keys[2])}, hasDefaultCutoff: true})
+	commitTime := time.Unix(0, int64(purge.commit))
+	err = run.retryUntilSuccess(run.duration+callTimeout+erasureDeadline, func() error {
+		ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+		defer cancel()
+		receipt, err := pb.NewPurgesClient(run.pickNode().connection).GetPurge(ctx, &pb.GetPurgeRequest{Id: purge.purgeID})
+		if err == nil && receipt.State != pb.PurgeState_PURGE_STATE_ERASED {
+			err = fmt.Errorf("the receipt is %v", receipt)
+		}
+		return err
+	})
+	elapsed := time.Since(commitTime)
+	var paths []string
+	for _, searched := range run.nodes {
+		// An old copy that is restored after the commit brings the values back, as docs/runbook.md says.
+		if found := findValues([]*node{searched}, values...); searched.restoreTime.Load() < commitTime.UnixNano() {
+			paths = append(paths, found...)
+		}
+	}
+	run.checkPromise(promiseErasure, err == nil && len(paths) == 0, "purge %s: waiting for erasure returned %v, and %v hold its values", purge.purgeID, err, paths)
+	run.countEvents("erasure reports searched", 1)
+	run.record.mutex.Lock()
+	defer run.record.mutex.Unlock()
+	run.erasedValues = append(run.erasedValues, values...)
+	return elapsed
+}

@@ -1,0 +1,210 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+const (
+	attemptTimeout = time.Second
+	// callTimeout outlasts every fault with its recovery.
+	callTimeout = recoveryTimeout + 30*time.Second
+)
+
+// makeValue returns 100 to 1,100 incompressible bytes that identify the write and the key.
+func makeValue(writeID uint64, key string) []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], writeID)
+	copy(seed[8:], key)
+	value := make([]byte, 100+writeID%1000)
+	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
+	binary.LittleEndian.PutUint64(value, writeID)
+	return value
+}
+
+func convertRow(returned *pb.Row) row {
+	converted := row{key: string(returned.Key), timestamp: returned.Timestamp}
+	if len(returned.Value) >= 8 {
+		if writeID := binary.LittleEndian.Uint64(returned.Value); bytes.Equal(returned.Value, makeValue(writeID, converted.key)) {
+			converted.writeID = writeID
+		}
+	}
+	return converted
+}
+
+func convertSpans(spans ...span) (converted []*pb.Span) {
+	for _, bounds := range spans {
+		converted = append(converted, &pb.Span{Start: []byte(bounds.start), End: []byte(bounds.end)})
+	}
+	return converted
+}
+
+// getFailure returns the Error that err carries, or nil.
+func getFailure(err error) *pb.Error {
+	if failure, isFailure := errors.AsType[*pb.Error](err); isFailure {
+		return failure
+	}
+	for _, detail := range status.Convert(err).Details() {
+		if failure, isFailure := detail.(*pb.Error); isFailure {
+			return failure
+		}
+	}
+	return nil
+}
+
+// sendRequest makes one attempt on a random node: by a unary method, or on a stream if request is direct.
+func (run *auditRun) sendRequest(request *pb.Request, timeout time.Duration) (response *pb.Response, page *pb.ScanResponse, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	service, response := pb.NewKeyValueClient(run.pickNode().connection), &pb.Response{}
+	switch {
+	case request.Direct:
+		return sendOnStream(ctx, service, request)
+	case request.Write != nil:
+		response.Write, err = service.Write(ctx, request.Write)
+	case request.Get != nil:
+		response.Get, err = service.Get(ctx, request.Get)
+	case request.Scan != nil:
+		page, err = service.Scan(ctx, request.Scan)
+	default:
+		response.GetTimestamp, err = service.GetTimestamp(ctx, request.GetTimestamp)
+	}
+	return response, page, err
+}
+
+func sendOnStream(ctx context.Context, service pb.KeyValueClient, request *pb.Request) (*pb.Response, *pb.ScanResponse, error) {
+	stream, err := service.Stream(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	_ = stream.Send(&pb.RequestBatch{Requests: []*pb.Request{request}}) // Recv returns the stream's error.
+	batch, err := stream.Recv()
+	if err != nil {
+		return nil, nil, err
+	}
+	response, page := batch.Responses[0], &pb.ScanResponse{}
+	if response.Error != nil {
+		return nil, nil, response.Error
+	}
+	err = proto.Unmarshal(response.GetScan().GetEncodedRows(), page)
+	page.ReadTimestamp, page.RemainingSpan = response.GetScan().GetReadTimestamp(), response.GetScan().GetRemainingSpan()
+	return response, page, err
+}
+
+func newRequestID() *pb.RequestId {
+	return &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(time.Now().UnixNano())}
+}
+
+func makeWriteRequest(write *writeRecord, id *pb.RequestId) *pb.WriteRequest {
+	request := &pb.WriteRequest{Id: id, LowestUnansweredSequence: id.Sequence, RangeDeletes: convertSpans(write.rangeDeletes...), Cutoff: write.sentCutoff}
+	for _, key := range write.puts {
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: []byte(key), Value: makeValue(write.id, key)})
+	}
+	for _, key := range write.deletes {
+		request.Mutations = append(request.Mutations, &pb.Mutation{Key: []byte(key), Delete: true})
+	}
+	if condition := write.precondition; condition != nil {
+		request.Precondition = &pb.Precondition{Key: []byte(condition.key), IfTimestamp: condition.timestamp, IfAbsent: condition.timestamp == 0}
+	}
+	if write.name != "" {
+		request.Purge = &pb.PurgeOptions{Name: write.name}
+	}
+	return request
+}
+
+// attemptWrite returns an unknown outcome unless the answer is final.
+func (run *auditRun) attemptWrite(request *pb.WriteRequest, timeout time.Duration) (writeResult, error) {
+	isDirect := rand.IntN(4) == 0 && (request.Cutoff != 0 || len(request.RangeDeletes) == 0)
+	response, _, err := run.sendRequest(&pb.Request{Write: request, Direct: isDirect}, timeout)
+	switch failure := getFailure(err); {
+	case err == nil:
+		return writeResult{outcome: outcomeAcknowledged, commit: response.Write.CommitTimestamp, cutoff: response.Write.Cutoff, purgeID: response.Write.PurgeId}, nil
+	case failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+		return writeResult{outcome: outcomePreconditionFailed, actualTimestamp: failure.Timestamp}, nil
+	}
+	return writeResult{}, err
+}
+
+// finishWrite follows "Retrying a write" in docs/api.md. renewID replaces the ID after ABORTED;
+// without it, ABORTED is final.
+func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.RequestId) writeResult {
+	for deadline := time.Now().Add(callTimeout); ; time.Sleep(2 * time.Millisecond) {
+		result, err := run.attemptWrite(request, attemptTimeout)
+		switch code := getFailure(err).GetCode(); {
+		case err == nil, code == pb.ErrorCode_ERROR_CODE_ABORTED && renewID == nil:
+			return result
+		case code == pb.ErrorCode_ERROR_CODE_ABORTED:
+			run.countEvents("aborted attempts", 1)
+			request.Id = renewID()
+			request.LowestUnansweredSequence = request.Id.Sequence
+		case code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, time.Now().After(deadline), run.hasFailed.Load():
+			run.checkPromise(promiseRecovery, false, "a valid write got no final answer: %v", err)
+			return result
+		case code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+			run.countEvents("attempts retried without a known outcome", 1)
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
+// fetchCutoff returns zero if no majority answers within callTimeout.
+func (run *auditRun) fetchCutoff(spans []span) (cutoff uint64) {
+	_ = run.retryUntilSuccess(callTimeout, func() error {
+		response, _, err := run.sendRequest(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}, attemptTimeout)
+		cutoff = response.GetGetTimestamp().GetTimestamp()
+		return err
+	})
+	return cutoff
+}
+
+// runRead makes one attempt for each page, and records read if all succeed. A span of one key is a get.
+func (run *auditRun) runRead(read readRecord, pageLimit int, isDirect bool) (*readRecord, error) {
+	read.rows, read.pageTimestamps, read.startTime = nil, nil, run.record.getTime()
+	timestamp := read.requestedTimestamp
+	for remaining := convertSpans(read.span)[0]; remaining != nil && (read.limit == 0 || len(read.rows) < read.limit); {
+		request := &pb.Request{Direct: isDirect}
+		if read.limit > 0 {
+			pageLimit = min(pageLimit, read.limit-len(read.rows))
+		}
+		if read.span.end == read.span.start+"\x00" {
+			request.Get = &pb.GetRequest{Key: remaining.Start, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode}
+		} else {
+			request.Scan = &pb.ScanRequest{Span: remaining, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode, Reverse: read.isReverse, Limit: uint32(pageLimit)}
+		}
+		response, page, err := run.sendRequest(request, 3*attemptTimeout)
+		if err != nil {
+			run.checkHistory(timestamp, err)
+			return nil, fmt.Errorf("read %q at %d on node %d: %w", read.span, timestamp, read.replicaNode, err)
+		}
+		if get := response.Get; get != nil {
+			if page = (&pb.ScanResponse{ReadTimestamp: get.ReadTimestamp}); get.Row != nil {
+				page.Rows = []*pb.Row{get.Row}
+			}
+		}
+		for _, returned := range page.Rows {
+			read.rows = append(read.rows, convertRow(returned))
+		}
+		read.pageTimestamps, timestamp, remaining = append(read.pageTimestamps, page.ReadTimestamp), page.ReadTimestamp, page.RemainingSpan
+	}
+	read.endTime = run.record.getTime()
+	run.record.addRead(&read)
+	return &read, nil
+}
+
+// checkHistory requires that a read is refused as too old only after --history.
+func (run *auditRun) checkHistory(timestamp uint64, err error) {
+	if failure := getFailure(err); failure.GetCode() == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD {
+		run.checkPromise(promiseLimits, timestamp < failure.Timestamp && failure.Timestamp <= uint64(time.Now().Add(-history).UnixNano()),
+			"a read at %d was refused with GC threshold %d at time %d", timestamp, failure.Timestamp, time.Now().UnixNano())
+	}
+}
