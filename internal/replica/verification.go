@@ -204,6 +204,10 @@ func (replica *Replica) tickVerification(now time.Duration) {
 }
 
 func (replica *Replica) handleProbe(message *Message) {
+	// The failure detector misses a restart if it never heard from the previous process.
+	if message.From == replica.leaderID && !message.hasFlag(flagLeader) {
+		replica.forgetLeader()
+	}
 	index, logTerm := replica.getLastEntry()
 	replica.sendMessage(message.From, &Message{Kind: KindProbeReply, Nonce: message.Nonce, Term: replica.hardState.Term, Index: index, LogTerm: logTerm})
 	follower := replica.leadership.findFollower(message.From)

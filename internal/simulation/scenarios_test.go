@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func TestShardWaitsWhenOnlyAnOldDiskCanCompleteAMajority(t *testing.T) {
@@ -75,6 +76,22 @@ func TestLatestReadWaitsForAWriteThatAnotherShardHasShown(t *testing.T) {
 			}))
 			require.Len(scenario.t, scenario.history.reads[len(scenario.history.reads)-1].Rows, 1)
 		}
+	})
+}
+
+// The followers' failure detectors have not heard from the leader's process, so they see no restart.
+func TestFollowersNoticeALeaderThatRestartsRightAfterAnOutage(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, _ []byte) bool {
+			return channel != transport.ChannelLiveness
+		})
+		scenario.powerOffAll()
+		scenario.runFor(5 * time.Millisecond)
+		require.True(scenario.t, scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, time.Second))
+		scenario.listVoters()[0].powerOff(time.Millisecond)
+		scenario.runFor(5 * time.Millisecond)
+		scenario.world.SetFilter(nil)
+		require.True(scenario.t, scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 2*time.Second))
 	})
 }
 
