@@ -31,7 +31,7 @@ type Options struct {
 	ClusterID     identity.ClusterID
 	NodeID        identity.NodeID
 	Address, Zone string
-	// Founding is set on a founder's first start, and Seed on every start of a node that joined.
+	// Founding is set on a founder's first start, and Seed on every other start.
 	Founding      *Founding
 	Seed          *Seed
 	Tuning        Tuning

@@ -32,8 +32,7 @@ type Identity struct {
 // Config is a node's settings and environment.
 type Config struct {
 	Identity Identity
-	// Founding is set on a founder until one Start has succeeded, and Seed on every start of a node
-	// that joined.
+	// Founding is set on a founder until one Start has succeeded, and Seed on every other start.
 	Founding      *directory.Founding
 	Seed          *directory.Seed
 	Address, Zone string

@@ -220,9 +220,11 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 	if len(stored.Founding) == 0 {
 		nodeConfig.Seed = &directory.Seed{}
 		err = nodeConfig.Seed.UnmarshalVT(stored.Seed)
-	} else if !stored.IsInitialized {
+	} else {
 		nodeConfig.Founding = &directory.Founding{}
-		err = nodeConfig.Founding.UnmarshalVT(stored.Founding)
+		if err = nodeConfig.Founding.UnmarshalVT(stored.Founding); stored.IsInitialized {
+			nodeConfig.Founding, nodeConfig.Seed = nil, nodeConfig.Founding.MakeSeed()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("decode %s: %w", identityFileName, err)

@@ -194,6 +194,8 @@ func (machine *machine) start() {
 	}
 	if machine.isFounding {
 		config.Founding = cluster.founding
+	} else if machine.seed == nil {
+		config.Seed = cluster.founding.MakeSeed()
 	}
 	started, err := node.Start(config)
 	switch {

@@ -205,6 +205,20 @@ func TestCorruptFollowerOfAnIdleShardIsRebuilt(t *testing.T) {
 	})
 }
 
+func TestFounderFindsTheDirectoryWithoutItsReplicaOrItsCache(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		founder := scenario.machines[0]
+		require.True(scenario.t, scenario.waitUntil(func() bool {
+			move := &pb.MoveReplicaRequest{ShardId: uint64(identity.DirectoryShardID), FromNodeId: 1, ToNodeId: 6}
+			founder.process.Post(func() { founder.node.Directory.MoveReplica(move, func(*pb.Error) {}) })
+			return founder.node.Store.GetStats().RemovedReplicas > 0
+		}, time.Minute))
+		founder.kill(time.Millisecond)
+		require.True(scenario.t, founder.disk.Corrupt(dataDirectory+"/directory-cache", 20))
+		require.True(scenario.t, scenario.waitUntil(func() bool { return founder.node != nil && founder.node.Directory.IsSynced() }, time.Minute))
+	})
+}
+
 // The erasure deadline truncates the log faster than the learner installs a snapshot.
 func TestLogOutlastsASlowSnapshot(t *testing.T) {
 	runScenario(t, func(parameters *parameters) {

@@ -35,6 +35,16 @@ func (founding *Founding) GetDescriptors() []*pb.ShardDescriptor {
 	return descriptors
 }
 
+// MakeSeed returns where the directory shard began. A founder that has lost its copy of the records
+// and its replica of that shard has no other way to find it.
+func (founding *Founding) MakeSeed() *Seed {
+	seed := &Seed{Route: &pb.Route{Shard: founding.newDescriptor(identity.DirectoryShardID, nil, nil)}}
+	for _, founder := range founding.Founders {
+		seed.Addresses = append(seed.Addresses, &pb.NodeAddress{NodeId: founder.NodeId, Address: founder.Address})
+	}
+	return seed
+}
+
 func (founding *Founding) newDescriptor(id identity.ShardID, start, end []byte) *pb.ShardDescriptor {
 	descriptor := &pb.ShardDescriptor{Id: uint64(id), Start: start, End: end, Generation: 1, NextReplicaSequence: 1}
 	for _, founder := range founding.Founders {
