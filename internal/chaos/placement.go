@@ -64,6 +64,9 @@ func (harness *Harness) waitUntilReplicated(zoneLimit int) time.Duration {
 			voters, zoneCounts := placement.GetVoters(shard.Route.Shard), map[string]int{}
 			for _, voter := range voters {
 				node := harness.Cluster.FindNode(voter)
+				if node == nil {
+					harness.Abort("shard %d has a voter on node %d, which this run did not start", shard.Route.Shard.Id, voter)
+				}
 				if zoneCounts[node.Zone]++; harness.isDown(node) || zoneCounts[node.Zone] > zoneLimit {
 					return fmt.Errorf("shard %d is on nodes %v, and node %d is down or its zone has too many", shard.Route.Shard.Id, voters, voter)
 				}

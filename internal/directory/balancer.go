@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
 )
@@ -23,6 +24,11 @@ const (
 	maxSplitBackoff        = 2 * time.Minute
 	sizeSplitInterval      = 10 * time.Second
 	maxActiveSplitCount    = 8
+	// stableDelay is how long a node that was down or could not lead gets no leaderships. An
+	// overloaded node would otherwise get back the load that it has just lost.
+	stableDelay = 10 * time.Second
+	// startupPeriod exempts the peers that come up just after this node, as in a new cluster.
+	startupPeriod = 2 * time.Second
 )
 
 // balancer splits the shards that this node leads, and trades leaderships with its peers.
@@ -41,10 +47,27 @@ type balancer struct {
 	recentSplits      [][2]identity.ShardID
 	loadSplitBackoff  time.Duration
 	nextLoadSplitTime time.Duration
+	// stableTimes holds the end of stableDelay for the peers, and this node, that are within it.
+	stableTimes map[identity.NodeID]time.Duration
 }
 
 func newBalancer(directory *Directory) *balancer {
-	return &balancer{Directory: directory, splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{}}
+	balancer := &balancer{
+		Directory: directory, splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{},
+		stableTimes: map[identity.NodeID]time.Duration{},
+	}
+	startTime := directory.options.Loop.GetMonotonicTime()
+	directory.options.Liveness.Subscribe(func(node identity.NodeID, _ liveness.Event) {
+		if now := directory.options.Loop.GetMonotonicTime(); now-startTime > startupPeriod {
+			balancer.stableTimes[node] = now + stableDelay
+		}
+	})
+	return balancer
+}
+
+// canReceiveLeaderships reports whether node can lead, and has been able to for stableDelay.
+func (balancer *balancer) canReceiveLeaderships(node identity.NodeID) bool {
+	return balancer.options.Liveness.CanLead(node) && balancer.stableTimes[node] <= balancer.options.Loop.GetMonotonicTime()
 }
 
 func (balancer *balancer) observeLoads(feed *directorypb.Feed) {
@@ -76,7 +99,9 @@ func (balancer *balancer) run(leaders []store.ReplicaInfo) {
 	shards = slices.DeleteFunc(shards, func(replica store.ReplicaInfo) bool {
 		return slices.ContainsFunc(transfers, func(transfer placement.Transfer) bool { return transfer.ShardID == replica.Descriptor.GetShardID() })
 	})
-	balancer.splitByLoad(shards, len(transfers) > 0)
+	now := balancer.options.Loop.GetMonotonicTime()
+	maps.DeleteFunc(balancer.stableTimes, func(_ identity.NodeID, stableTime time.Duration) bool { return stableTime <= now })
+	balancer.splitByLoad(shards, len(transfers) > 0 || len(balancer.stableTimes) > 0)
 }
 
 func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
@@ -100,7 +125,8 @@ func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
 	}
 }
 
-func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, hasTransfers bool) {
+// splitByLoad splits hot shards, and others only if transfers are not expected to balance the node.
+func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfers bool) {
 	mean, getRate := balancer.getMeanLoad(), balancer.meter.getRequestRate
 	var hotIDs, divisibleIDs []identity.ShardID
 	for _, replica := range shards {
@@ -117,7 +143,7 @@ func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, hasTransfers b
 		balancer.hotRuns = 0
 	}
 	balancer.stuckRuns++
-	if hasTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean) {
+	if expectsTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean) {
 		balancer.stuckRuns = 0
 	}
 	if balancer.options.Loop.GetMonotonicTime() < balancer.nextLoadSplitTime {
@@ -205,7 +231,7 @@ func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.
 	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
 	for _, peer := range balancer.peerLoads {
 		node, load := identity.NodeID(peer.NodeId), convertPeerLoad(peer)
-		if balancer.options.Liveness.CanLead(node) && placement.ShouldTransfer(own, load, mean, 0) {
+		if balancer.canReceiveLeaderships(node) && placement.ShouldTransfer(own, load, mean, 0) {
 			peerLoads[node] = load
 		}
 	}
@@ -258,7 +284,7 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 
 func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
 	options := &balancer.options
-	if !options.Liveness.CanLead(options.NodeID) {
+	if !balancer.canReceiveLeaderships(options.NodeID) {
 		return nil
 	}
 	isVerified := map[uint64]bool{}

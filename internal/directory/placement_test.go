@@ -309,3 +309,18 @@ func TestLargeClusterPreSplits(t *testing.T) {
 	cluster.requireRows(cluster.nodes[0], 100)
 	t.Logf("%d moves and %d transfers in all", cluster.sumStats(getMoveCount), cluster.sumStats(getTransferCount))
 }
+
+func TestFlappingNodeGetsNoLeaderships(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{})
+	cluster.preSplit(50)
+	cluster.world.RunFor(15 * time.Second)
+	flapping := cluster.nodes[3]
+	for range 5 {
+		flapping.process.Pause()
+		cluster.world.RunFor(time.Second)
+		flapping.process.Resume()
+		cluster.world.RunFor(4 * time.Second)
+		require.Zero(t, flapping.countLeaderships())
+	}
+	cluster.waitUntil("the node leads shards again", 15*time.Second, func() bool { return flapping.countLeaderships() >= 8 })
+}
