@@ -331,3 +331,14 @@ func TestPointDeleteOutlivesOlderVersionInNewerTable(t *testing.T) {
 	shard.requireStableValues(30)
 	require.Zero(t, shard.GetStats().TableCount)
 }
+
+func TestRequestIDOrdersTiedVersionsInAnyTwoSources(t *testing.T) {
+	for _, sequences := range [][]uint64{{0, 1}, {1, 0}, {2, 1}} {
+		shard := newFixture(t)
+		for _, sequence := range sequences {
+			shard.publishCheckpoint(0)
+			shard.Put([]byte("k"), fmt.Appendf(nil, "k@%d", sequence), 10, tombstone.RequestID{Sequence: sequence})
+		}
+		shard.requireStableValues(10, fmt.Sprintf("k@%d", slices.Max(sequences)))
+	}
+}
