@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,8 +14,9 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// forwardingDelay is the age at which a call whose leader is unreachable lets another node forward
-// it. The cluster has replaced a failed leader by then, so only the client's own path is broken.
+// forwardingDelay is the age at which a call lets a follower forward it to the leader that the
+// follower names, if the client cannot reach that leader. The cluster has replaced a failed leader
+// by then, so only the client's own path is broken. A call never waits for an election on a node.
 const forwardingDelay = time.Second
 
 type operation uint8
@@ -50,10 +52,12 @@ type call struct {
 	isDirect     bool
 	timeoutCount uint8
 	replicaNode  identity.NodeID
-	id           writeID
-	cutoff       Timestamp
-	retry        routing.Retry
-	startTime    time.Duration
+	// namedLeader is the leader that the last failure named, or zero.
+	namedLeader identity.NodeID
+	id          writeID
+	cutoff      Timestamp
+	retry       routing.Retry
+	startTime   time.Duration
 	// attemptTime is when the current attempt began or, for a delayed call, when the next one is due.
 	attemptTime time.Duration
 }
@@ -167,9 +171,16 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 		return named, false
 	}
 	if node == 0 {
+		if slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool {
+			return client.connections[replica.GetNode()].isUp()
+		}) {
+			return nil, false // The replicas are slow, and forwarding would only add to their load.
+		}
 		return client.findResponsiveConnection(nil, 0), false
 	}
-	isForwarded := node != leader && call.attemptTime-call.startTime > forwardingDelay && !client.connections[leader].isResponsive(call.attemptTime)
+	direct := client.connections[leader]
+	isForwarded := node != leader && leader != 0 && leader == call.namedLeader && call.attemptTime-call.startTime > forwardingDelay &&
+		(!direct.isUp() || direct.getSilence(call.attemptTime) > attemptTimeout)
 	isLocal := call.operation != operationGetTimestamp && call.replicaNode == 0 &&
 		(call.operation != operationScan || segment.Span.Equal(call.span))
 	return client.connections[node], isLocal && !isForwarded
@@ -185,8 +196,14 @@ func (call *call) handleResponse(response *pb.Response) {
 	case response.Error != nil:
 		failure := response.Error
 		call.client.updateRoutes(failure.Routes)
+		if call.namedLeader = 0; len(failure.Routes) > 0 {
+			call.namedLeader = identity.NodeID(failure.Routes[0].LeaderNodeId)
+		}
 		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
 	case hasResult[call.operation]:
+		if call.retry.GetLastFailure() != nil {
+			call.client.monitor.recordRecovery(call.retry.GetRoute())
+		}
 		call.finish(response, nil)
 	default:
 		call.handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "response has neither an error nor the operation's result"))

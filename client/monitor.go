@@ -34,6 +34,10 @@ const (
 	// It exceeds the time for which a node retries a forwarded request.
 	silenceTimeout = 30 * time.Second
 	pollTimeout    = 250 * time.Millisecond
+	// Of the calls that failed under one route, probeCount are retried per sweepInterval, and
+	// retriesPerRecovery more for each that succeeds. The backlog of an outage thus waits in the
+	// client, and leaves the nodes time for their elections.
+	probeCount, retriesPerRecovery = 8, 4
 	// maxPollCount limits the concurrent polls of single routes.
 	maxPollCount = 128
 	// refreshInterval separates requests for all routes; outageRefreshInterval does while no
@@ -60,6 +64,8 @@ type monitor struct {
 	mutex sync.Mutex
 	// arrived holds the calls delayed since the last pass.
 	arrived []*call
+	// recoveryCounts holds the retries that succeeded since the last pass, by route.
+	recoveryCounts map[*pb.Route]int
 	// polling holds the shards with a poll in flight.
 	polling   map[identity.ShardID]bool
 	isStopped bool
@@ -68,6 +74,8 @@ type monitor struct {
 	delayed []*call
 	// routeVersion and sweptVersion are the route versions at the last pass and the last sweep.
 	routeVersion, sweptVersion uint64
+	// retryCounts holds the retries of each route since the last sweep, less those that recoveries allow.
+	retryCounts map[*pb.Route]int
 	// suspectRoutes holds the routes that failed or stalled since the last sweep.
 	suspectRoutes          map[*pb.Route]struct{}
 	sweepTime, refreshTime time.Duration
@@ -77,6 +85,7 @@ func newMonitor(client *Client) *monitor {
 	return &monitor{
 		client: client, wake: make(chan struct{}, 1),
 		polling: map[identity.ShardID]bool{}, suspectRoutes: map[*pb.Route]struct{}{},
+		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{},
 	}
 }
 
@@ -91,6 +100,14 @@ func (monitor *monitor) delay(call *call) {
 	if isStopped {
 		call.fail(ErrClosed)
 	}
+	signal(monitor.wake)
+}
+
+// recordRecovery records that a retry under route has succeeded.
+func (monitor *monitor) recordRecovery(route *pb.Route) {
+	monitor.mutex.Lock()
+	monitor.recoveryCounts[route]++
+	monitor.mutex.Unlock()
 	signal(monitor.wake)
 }
 
@@ -114,6 +131,10 @@ func (monitor *monitor) run() {
 		monitor.mutex.Lock()
 		arrived := monitor.arrived
 		monitor.arrived, monitor.isStopped = nil, isStopped
+		for route, count := range monitor.recoveryCounts {
+			monitor.retryCounts[route] -= count * retriesPerRecovery
+		}
+		clear(monitor.recoveryCounts)
 		monitor.mutex.Unlock()
 
 		now := client.getTime()
@@ -125,6 +146,7 @@ func (monitor *monitor) run() {
 			monitor.sweepPending(now)
 			if isDue {
 				monitor.sweepTime = now
+				clear(monitor.retryCounts)
 				monitor.pollRoutes(now)
 			}
 		}
@@ -134,7 +156,7 @@ func (monitor *monitor) run() {
 	}
 }
 
-// dispatchDelayed dispatches the delayed calls that are due, have ended or have a new route. It
+// dispatchDelayed dispatches the delayed calls that are due, have ended or have a new leader or shard. It
 // returns when the next one is due.
 func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nextTime time.Duration) {
 	version := monitor.client.routeVersion.Load()
@@ -146,17 +168,28 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 	nextTime = now + sweepInterval
 	keptCount := 0
 	for index, call := range calls {
-		isRouteFailure := routing.IsRouteFailure(call.retry.GetLastFailure())
-		hasNewRoute := isRouteFailure && index >= checkedCount && call.findRoute() != call.retry.GetRoute()
-		if hasNewRoute || call.attemptTime <= now || call.getEndCause(now) != nil {
+		failedRoute, isRouteFailure := call.retry.GetRoute(), routing.IsRouteFailure(call.retry.GetLastFailure())
+		isDue := call.attemptTime <= now
+		if isDue && isRouteFailure {
+			if isDue = monitor.retryCounts[failedRoute] < probeCount; isDue {
+				monitor.retryCounts[failedRoute]++
+			}
+		}
+		if isRouteFailure && !isDue && index >= checkedCount {
+			route := call.findRoute()
+			isDue = route != failedRoute && (route.LeaderNodeId != 0 || route.Shard != failedRoute.GetShard())
+		}
+		if isDue || call.getEndCause(now) != nil {
 			call.attemptTime = now
 			call.dispatch()
 			continue
 		}
 		if isRouteFailure {
-			monitor.suspectRoutes[call.retry.GetRoute()] = struct{}{}
+			monitor.suspectRoutes[failedRoute] = struct{}{}
 		}
-		nextTime = min(nextTime, call.attemptTime)
+		if call.attemptTime > now {
+			nextTime = min(nextTime, call.attemptTime)
+		}
 		calls[keptCount] = call
 		keptCount++
 	}

@@ -52,6 +52,24 @@ With 200,000 pending calls, two things in the client lowered throughput to 60% o
 - Attempts that had waited 3 s behind others were sent again. The short timeout now applies only to a
   node that is silent.
 
+## The backlog of an outage
+
+On two-core machines at 8,000 rows/s, a 15 s outage of all nodes was followed by about 300 rows/s until
+the load ended. Three decisions combined. A call older than 1 s without a reachable leader was forwarded,
+so the whole backlog moved into the coordinators, which admitted 65,536 requests each. They repeated any
+attempt after 600 ms, so one read ran 17 times. And every waiting call retried on its own timer, so the
+retry rate grew with the backlog and delayed the elections.
+
+Now a call is forwarded only when a follower names a leader that the client cannot reach. The client
+retries 8 waiting calls per route every 20 ms, and 4 more for each success. A coordinator admits 4,096
+requests, spaces its retries to about 5,000 per second, and waits 2.5 s for a peer whose failure it would
+detect anyway. The `outage` scenario, one run of each on 6 cores:
+
+| | Drain time | Forwarded requests per call | Reads executed per read | Calls refused |
+|---|---|---|---|---|
+| Before | 9.8 s | 0.39 | 4.2 | 75,920 |
+| After | 3.4 s | below 0.01 | 1.06 | 8,275 |
+
 ## Long scans
 
 Pages that straddled a shard boundary passed through a coordinator, and their rows crossed the peer

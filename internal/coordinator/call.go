@@ -10,12 +10,32 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 )
 
-// attemptTimeout ends an attempt on a node that liveness does not watch. It doubles with each
-// unanswered attempt, up to maxTimeoutDoublings times.
 const (
+	// attemptTimeout ends an attempt on a node that liveness does not watch. An attempt on a
+	// watched node fails when the node does, so slowness alone ends it only after watchedTimeout.
+	// Both double with each unanswered attempt, up to maxTimeoutDoublings times.
 	attemptTimeout      = 600 * time.Millisecond
+	watchedTimeout      = 2500 * time.Millisecond
 	maxTimeoutDoublings = 3
+	// maxCallCount limits the unanswered attempts on one node.
+	maxCallCount = 8192
+	// retrySpacing is the mean time between a node's retries when many wait. It bounds their rate
+	// during an outage, which would otherwise grow with the backlog.
+	retrySpacing = 200 * time.Microsecond
 )
+
+// scheduleRetry runs retry after backoff, or later if many retries wait and backoff is not zero.
+func (coordinator *Coordinator) scheduleRetry(backoff time.Duration, retry func()) {
+	if backoff > 0 {
+		backoff = max(backoff, time.Duration(float64(coordinator.backoffCount)*float64(retrySpacing)*(0.5+coordinator.options.Random.Float64())))
+	}
+	coordinator.stats.RetryCount++
+	coordinator.backoffCount++
+	coordinator.options.Loop.Schedule(backoff, func() {
+		coordinator.backoffCount--
+		retry()
+	})
+}
 
 // job holds what the shard calls of one request or one commit phase have in common.
 type job struct {
@@ -44,7 +64,21 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 ) {
 	request.IsDirectory, request.Term = job.isDirectory, route.GetTerm()
 	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
-	shardMethod.Call(job.coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
+	coordinator := job.coordinator
+	if coordinator.callCounts[node] >= maxCallCount && !job.isDirectory {
+		coordinator.options.Loop.Post(func() {
+			if !job.isCancelled {
+				done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+					"node %d has %d unanswered calls to node %d", coordinator.options.NodeID, maxCallCount, node)})
+			}
+		})
+		return
+	}
+	coordinator.callCounts[node]++
+	shardMethod.Call(coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
+		if coordinator.callCounts[node]--; coordinator.callCounts[node] == 0 {
+			delete(coordinator.callCounts, node)
+		}
 		if err != nil {
 			response = &coordinatorpb.ShardResponse{Error: routing.NewTransportError(node, err, rpc.MayHaveBeenDelivered(err))}
 		}
@@ -117,7 +151,11 @@ func (call *shardCall) makeAttempt() {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}
-	call.job.send(node, segment.Route, request, attemptTimeout<<call.doublingCount+call.job.transferTime, call.handleResponse)
+	timeout := attemptTimeout
+	if call.job.coordinator.options.Liveness.IsWatched(node) {
+		timeout = watchedTimeout
+	}
+	call.job.send(node, segment.Route, request, timeout<<call.doublingCount+call.job.transferTime, call.handleResponse)
 }
 
 func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {
@@ -142,9 +180,7 @@ func (call *shardCall) handleFailure(failure *pb.Error) {
 		call.done(&coordinatorpb.ShardResponse{Error: call.retry.GetFinalError(call.isWrite)})
 		return
 	}
-	options := &job.coordinator.options
-	job.coordinator.stats.RetryCount++
-	options.Loop.Schedule(call.retry.GetBackoff(route, options.Random.Float64()), call.makeAttempt)
+	job.coordinator.scheduleRetry(call.retry.GetBackoff(route, job.coordinator.options.Random.Float64()), call.makeAttempt)
 }
 
 func listNodes(descriptor *pb.ShardDescriptor) []identity.NodeID {

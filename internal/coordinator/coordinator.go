@@ -23,7 +23,7 @@ const (
 	// requestTimeout limits the retries of a client's request on one shard.
 	requestTimeout = 10 * time.Second
 	// maxRequestCount and maxRequestBytes limit the client requests in progress.
-	maxRequestCount = 1 << 16
+	maxRequestCount = 4096
 	maxRequestBytes = 64 << 20
 )
 
@@ -70,15 +70,19 @@ type Coordinator struct {
 	sequencer    routing.Sequencer
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
+	// callCounts holds the unanswered attempts by node, and backoffCount the retries that wait.
+	callCounts   map[identity.NodeID]int
+	backoffCount int
 	stats        Stats
 }
 
 // New returns a coordinator, which serves its peers and observes options.Store from then on.
 func New(options Options) *Coordinator {
 	coordinator := &Coordinator{
-		options:   options,
-		clientID:  max(options.Random.Uint64(), 1),
-		ledShards: map[identity.ShardID]*ledShard{},
+		options:    options,
+		clientID:   max(options.Random.Uint64(), 1),
+		ledShards:  map[identity.ShardID]*ledShard{},
+		callCounts: map[identity.NodeID]int{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	announceMethod.Handle(options.Endpoint, coordinator.handleAnnouncement)

@@ -135,8 +135,7 @@ func (poll *quorumPoll) handleFailure(round *pollRound, failure *pb.Error, retry
 	case job.getRoutes().Find(poll.key).GetShard() != round.route.GetShard():
 		poll.start()
 	default:
-		options := &job.coordinator.options
-		options.Loop.Schedule(retry.GetBackoff(nil, options.Random.Float64()), func() {
+		job.coordinator.scheduleRetry(retry.GetBackoff(nil, job.coordinator.options.Random.Float64()), func() {
 			if poll.round == round && !job.isCancelled {
 				repeat()
 			}

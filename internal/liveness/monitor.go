@@ -137,6 +137,11 @@ func (monitor *Monitor) IsLive(node identity.NodeID) bool {
 	return state == nil || state.isLive
 }
 
+// IsWatched reports whether a failure of node would be detected. It holds for the own node.
+func (monitor *Monitor) IsWatched(node identity.NodeID) bool {
+	return node == monitor.options.NodeID || monitor.peers[node] != nil
+}
+
 // CanLead reports whether node, which may be the own node, is live and has no restriction.
 func (monitor *Monitor) CanLead(node identity.NodeID) bool {
 	return monitor.IsLive(node) && monitor.GetRestrictions(node) == 0
