@@ -114,7 +114,7 @@ func (harness *Harness) newFlushingConfig() ClusterConfig {
 	config := harness.NewClusterConfig()
 	config.NodeMemoryBytes, config.Settings = minNodeMemoryBytes, []string{disableBalancing}
 	config.Load.Rate, config.Load.ValueBytes, config.Load.ReadsPerWrite = selectSize(harness, 4000.0, 500), selectSize(harness, 4<<10, 24<<10), 0.02
-	config.Load.AuditInterval = 200 * time.Millisecond
+	config.Load.AuditInterval, config.Load.Concurrency = 200*time.Millisecond, selectSize(harness, 0, 4)
 	return config
 }
 
@@ -123,6 +123,9 @@ func runCorruptTable(harness *Harness) {
 	window := harness.Runner.StartWindow()
 	for _, victim := range harness.DrawNodes(selectSize(harness, 2, 1)) {
 		harness.waitForCounter(victim, "store_engine_table_bytes", 2<<20)
+		if harness.IsShort {
+			harness.Runner.SetRate(20)
+		}
 		harness.KillNodes(victim)
 		harness.corruptFiles(victim, filepath.Join(tableDirectoryName, "*.table"), 64<<10)
 		harness.LaunchNodes(victim)

@@ -88,6 +88,8 @@ func (harness *Harness) NewClusterConfig() ClusterConfig {
 	load.Seed, load.TenantCount = harness.Seed, selectSize(harness, 1000, 50)
 	load.Rate = cmp.Or(harness.Rate, selectSize(harness, 20_000.0, 1000))
 	load.Retention, load.RowsPerRangeDelete = 20*time.Second, selectSize(harness, 500, 50)
+	// Few calls in flight keep a short run from overloading a slow machine.
+	load.Concurrency = selectSize(harness, 0, 32)
 	load.HasConditionalEdits, load.CrossShardShare = true, 0.05
 	load.AuditHistory, load.AuditInterval = 20*time.Second, selectSize(harness, 10*time.Millisecond, 50*time.Millisecond)
 	return ClusterConfig{
