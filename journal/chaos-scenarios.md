@@ -1,0 +1,54 @@
+# Real-process scenarios
+
+## Hooks without a build tag
+
+The plan was to put the fault hooks behind a build tag. Then `go run ./cmd/tidemark-chaos` would need the
+tag, and so would `go test`. Instead the nodes run from the chaos executable, which passes its wrappers to
+the same `start` command; `tidemark` does not import them. Each node maps a small file of fault settings
+that the harness changes, so a fault begins at a known moment and survives a restart.
+
+## Can they fail?
+
+Each bug was injected alone, and run once at 4,000 rows/s.
+
+| Injected bug | Scenario | Result |
+|---|---|---|
+| The log is not synced | `kill-all` | Caught: digests differ, and rows are lost |
+| A restarted replica counts as verified | `old-disk` | Caught: the old value is read |
+| A tie survives | `kill-all` | Caught after 2 s: `resurrected_row` |
+| Retries are not deduplicated | `kill-all` | Caught: `unexpected_row` |
+| Reads ignore prepared writes | `random` | Caught after 1.4 s: `lost_row` |
+| A table is not synced | `checkpoint`, short form | Missed at first; then the run failed, but on a timeout that also occurred without the bug |
+
+The last was missed because the harness wrote a file's buffered data when it was closed; now only a sync
+does. The fifth also seemed to be missed, and an audit was added that reads a cross-shard row while it
+commits. The real reason was that the injection had removed only one of two guards. Whether the other reads
+would have caught the complete bug was not measured.
+
+## Overload
+
+The first `overload` run passed with 189% of "peak" and no refusal: the peak was limited by the calls in
+flight, and the generator could not outrun the nodes. With the nodes on three cores, five times the peak
+collapsed the cluster. Each row is one run on a shared machine.
+
+| Client | Share of peak served | Write p99, 5 s after the overload |
+|---|---|---|
+| Sends all 200,000 pending calls, and retries each within 500 ms | 16% | 36 s |
+| At most 8,192 unanswered calls per node | 85%, but the generator reached only 1.3 times the peak | 3.9 s |
+| At most 4,096 calls beyond the highest answered, halved on a refusal | 104% | 2.5 s |
+| Also refuses new calls once that queue is a second long | 58% | 16 s |
+| The same, with a cheaper refusal, and 512 MiB nodes instead of 2 GiB | 115% | 52 ms |
+
+Refusing a request costs a node nearly as much as reading it, so retries of a large backlog left no time for
+work. A window on unanswered calls would let one stalled shard block a node's others; a window from the
+highest answered tag does not. The backlog then still took too long to drain, hence the bound on its age.
+
+The fourth row is not fully explained. Its peak was measured before the first flush, and throughput fell by
+a third or more once flushes ran; its nodes, with 0.6 cores each, also declared each other down 96 times. The
+scenario now uses write buffers small enough to flush while the peak is measured.
+
+## A follower that never caught up
+
+On a machine with a load average above 200, `checkpoint` waited two minutes for one follower's digest in
+four runs. In the one whose files were examined, two followers held less than half of the leader's data:
+they lagged for as long as the open-loop load kept the faster three busy. No stuck state was found.
