@@ -30,7 +30,7 @@ const (
 	socketBufferBytes = 256 << 10
 
 	// A busy node asks for a pause between batches, which applies within these limits.
-	maxPacedBatchBytes = 32 << 10
+	maxPacedBatchBytes = 256 << 10
 	maxBatchInterval   = 5 * time.Millisecond
 
 	minReconnectDelay = 25 * time.Millisecond

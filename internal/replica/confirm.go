@@ -6,8 +6,13 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// confirmationRetryDelay is how long a round waits for the prompt followers before it goes to all.
-const confirmationRetryDelay = 20 * time.Millisecond
+const (
+	// confirmationRetryDelay is how long a round waits for the prompt followers before it goes to all.
+	confirmationRetryDelay = 20 * time.Millisecond
+	// minBroadcastReadCount is the size from which a round goes to all at once. The fastest
+	// followers then decide its latency, and its reads share the cost of the messages.
+	minBroadcastReadCount = 4
+)
 
 // confirmationState proves, for latest reads, that no later term had begun when they arrived.
 // It relies on no clock: a majority answers a message that was sent after the reads arrived.
@@ -52,10 +57,11 @@ func (replica *Replica) startConfirmation() {
 	for _, read := range confirmation.arrived {
 		read.index = replica.hardState.Commit
 	}
+	isLarge := len(confirmation.arrived) >= minBroadcastReadCount
 	confirmation.lastRound++
 	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
-	replica.sendConfirmation()
+	replica.sendConfirmation(isLarge)
 	replica.completeRounds()
 }
 
@@ -63,15 +69,15 @@ func (replica *Replica) startConfirmation() {
 func (replica *Replica) repeatConfirmation() {
 	replica.leadership.hasLazyFollowers = false
 	if len(replica.leadership.confirmation.rounds) > 0 {
-		replica.sendConfirmation()
+		replica.sendConfirmation(true)
 	}
 }
 
-func (replica *Replica) sendConfirmation() {
+func (replica *Replica) sendConfirmation(isBroadcast bool) {
 	leadership := replica.leadership
 	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
 	for _, follower := range leadership.followers {
-		if leadership.isPrompt(follower) {
+		if isBroadcast || leadership.isPrompt(follower) {
 			replica.sendMessage(follower.id, &message)
 		}
 	}

@@ -20,8 +20,8 @@ const (
 	minSplitBytes  = 64 << 10
 )
 
-// maxCycleInterval fits many cycles into the loop's probes and the failure detector's timeout.
-const maxCycleInterval = 5 * time.Millisecond
+// A shorter cycle interval costs more than none. The longest fits several times into a probe of the loop.
+const minCycleInterval, maxCycleInterval = 250 * time.Microsecond, 5 * time.Millisecond
 
 // Config holds the flags of "tidemark start"; errors name them.
 type Config struct {
@@ -83,8 +83,8 @@ func (config *Config) ValidateSettings() error {
 			config.ErasureDeadline, config.History)
 	case config.MaxClockOffset < time.Millisecond:
 		return fmt.Errorf("--max-clock-offset is %s, below the minimum of 1ms", config.MaxClockOffset)
-	case config.CycleInterval != 0 && (config.CycleInterval < time.Millisecond || config.CycleInterval > maxCycleInterval):
-		return fmt.Errorf("--cycle-interval is %s, expected 0, or 1ms to %s", config.CycleInterval, maxCycleInterval)
+	case config.CycleInterval != 0 && (config.CycleInterval < minCycleInterval || config.CycleInterval > maxCycleInterval):
+		return fmt.Errorf("--cycle-interval is %s, expected 0, or %s to %s", config.CycleInterval, minCycleInterval, maxCycleInterval)
 	case config.Tuning.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
 	case config.SplitBytes < minSplitBytes:

@@ -80,8 +80,8 @@ func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.
 		server.metrics.recordRequest(operation, failure, 0)
 		return nil, failure
 	}
-	return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
-		server.loop.CountRequests(1)
+	post := func(callback func()) { server.loop.PostRequests(1, callback) }
+	return postAndWait(ctx, post, func(done func(*pb.Response, *pb.Error)) {
 		server.serve(request, func(response *pb.Response) {
 			server.requestBudget.release(chargedBytes)
 			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
@@ -93,12 +93,16 @@ func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.
 // callOnLoop runs start on the node's loop, and waits until it calls done, once, on any goroutine.
 // If ctx ends first, the operation continues and its result is discarded.
 func callOnLoop[T any](ctx context.Context, server *Server, start func(done func(T, *pb.Error))) (T, error) {
+	return postAndWait(ctx, server.loop.Post, start)
+}
+
+func postAndWait[T any](ctx context.Context, post func(func()), start func(done func(T, *pb.Error))) (T, error) {
 	type outcome struct {
 		value   T
 		failure *pb.Error
 	}
 	outcomes := make(chan outcome, 1)
-	server.loop.Post(func() {
+	post(func() {
 		start(func(value T, failure *pb.Error) { outcomes <- outcome{value, failure} })
 	})
 	var zero T

@@ -102,8 +102,7 @@ func (stream *clientStream) receiveRequests() error {
 				stream.complete(completion{response: response, tag: tag, startTime: startTime, operation: operation, isExclusive: isDirect})
 			}})
 		}
-		server.loop.Post(func() {
-			server.loop.CountRequests(len(admitted))
+		server.loop.PostRequests(len(admitted), func() {
 			for _, entry := range admitted {
 				server.serve(entry.request, entry.respond)
 			}

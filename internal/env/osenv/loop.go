@@ -30,12 +30,13 @@ type Loop struct {
 	poller     *poller
 	isStopping atomic.Bool
 	stopped    chan struct{}
-	// pacedInterval is cycleInterval while the loop is paced, and otherwise zero.
+	// pacedInterval is zero unless the loop is paced.
 	pacedInterval atomic.Int64
 
-	mutex     sync.Mutex
-	posted    []func()
-	isWaiting bool // The next Post must wake the poller.
+	mutex        sync.Mutex
+	posted       []func()
+	requestCount int  // Of the posted callbacks.
+	isWaiting    bool // The next Post must wake the poller.
 
 	running  []func()
 	deferred env.DeferQueue
@@ -60,12 +61,9 @@ func NewLoop() (*Loop, error) {
 // loop may call it.
 func (loop *Loop) SetCycleInterval(interval time.Duration) { loop.cycleInterval = interval }
 
-// GetPacedInterval returns the time between cycles while they are delayed, and otherwise zero.
+// GetPacedInterval returns the current interval while the loop is paced, and otherwise zero.
 // It is safe for concurrent use.
 func (loop *Loop) GetPacedInterval() time.Duration { return time.Duration(loop.pacedInterval.Load()) }
-
-// CountRequests reports newly arrived client requests, which are the load. Only the loop may call it.
-func (loop *Loop) CountRequests(count int) { loop.pacer.countRequests(count) }
 
 // GetWallTime implements env.Clock.
 func (loop *Loop) GetWallTime() time.Time { return time.Now() }
@@ -74,8 +72,12 @@ func (loop *Loop) GetWallTime() time.Time { return time.Now() }
 func (loop *Loop) GetMonotonicTime() time.Duration { return time.Since(loop.origin) }
 
 // Post implements env.Loop. After Stop, callback never runs.
-func (loop *Loop) Post(callback func()) {
+func (loop *Loop) Post(callback func()) { loop.PostRequests(0, callback) }
+
+// PostRequests is Post for a callback that starts requestCount client requests, which are the load.
+func (loop *Loop) PostRequests(requestCount int, callback func()) {
 	loop.mutex.Lock()
+	loop.requestCount += requestCount
 	loop.posted = append(loop.posted, callback)
 	mustWake := loop.isWaiting
 	loop.isWaiting = false
@@ -132,18 +134,20 @@ func (loop *Loop) Stop() {
 
 // waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
-	isPaced := loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now())
-	if isPaced {
-		loop.pacedInterval.Store(int64(loop.cycleInterval))
-	} else {
-		loop.pacedInterval.Store(0)
+	var interval time.Duration
+	if loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now()) {
+		interval = loop.pacer.stretchInterval(loop.cycleInterval)
+	} else if loop.poller.attachToRuntime() != nil {
+		interval = time.Millisecond // Without a spare file descriptor, the loop can only poll.
 	}
-	// A paced loop sleeps through packets and posts. So does one that lacks a file descriptor.
-	if isPaced || loop.poller.attachToRuntime() != nil {
+	loop.pacedInterval.Store(int64(interval))
+	if interval > 0 {
 		loop.poller.detachFromRuntime()
 		loop.stats.PacedCycleCount++
-		if delay := loop.cycleStartTime + max(loop.cycleInterval, time.Millisecond) - loop.GetMonotonicTime(); delay > 0 {
-			time.Sleep(delay)
+		deadline := loop.cycleStartTime + interval
+		if delay := deadline - loop.GetMonotonicTime(); delay > 0 {
+			loop.poller.sleep(delay)
+			loop.pacer.recordWakeDelay(loop.GetMonotonicTime() - deadline)
 			loop.poller.collectEvents()
 			return
 		}
@@ -173,6 +177,8 @@ func (loop *Loop) prepareWait() bool {
 func (loop *Loop) runCycle() {
 	loop.mutex.Lock()
 	loop.running, loop.posted, loop.isWaiting = loop.posted, loop.running[:0], false
+	loop.pacer.countRequests(loop.requestCount)
+	loop.requestCount = 0
 	loop.mutex.Unlock()
 
 	startTime, timerLimit := loop.GetMonotonicTime(), loop.timers.GetSequence()

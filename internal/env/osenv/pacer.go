@@ -5,6 +5,11 @@ import (
 )
 
 const (
+	// While the machine is short of CPU, the interval grows to wakeDelayFactor times the mean delay
+	// of a wake-up, up to maxStretchedInterval.
+	wakeDelayFactor      = 3
+	maxStretchedInterval = 4 * time.Millisecond
+
 	// pacingPeriod is the time between two decisions.
 	pacingPeriod = time.Second
 	// probeWindow is the length of each half of a probe.
@@ -50,6 +55,18 @@ type pacer struct {
 	hasConcurrency bool
 	// arrivalCounts holds the requests of each probe stage in this period.
 	arrivalCounts [stageSteady]int
+	// wakeDelay is a moving average of how late a paced cycle starts.
+	wakeDelay time.Duration
+}
+
+// recordWakeDelay limits each sample, so that one pause does not stretch the interval.
+func (pacer *pacer) recordWakeDelay(delay time.Duration) {
+	const sampleCount = 512
+	pacer.wakeDelay += (min(delay, maxStretchedInterval) - pacer.wakeDelay) / sampleCount
+}
+
+func (pacer *pacer) stretchInterval(interval time.Duration) time.Duration {
+	return max(interval, min(wakeDelayFactor*pacer.wakeDelay, maxStretchedInterval))
 }
 
 func (pacer *pacer) countRequests(count int) {

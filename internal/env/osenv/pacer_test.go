@@ -64,14 +64,27 @@ func TestSequentialClientIsNeverDelayed(t *testing.T) {
 	}
 }
 
+func TestIntervalStretchesOnlyWhileWakeUpsAreLate(t *testing.T) {
+	var pacer pacer
+	recordDelays := func(count int, delay time.Duration) time.Duration {
+		for range count {
+			pacer.recordWakeDelay(delay)
+		}
+		return pacer.stretchInterval(time.Millisecond)
+	}
+	require.Equal(t, time.Millisecond, recordDelays(5000, 150*time.Microsecond))
+	require.Equal(t, time.Millisecond, recordDelays(1, time.Minute))
+	require.Equal(t, maxStretchedInterval, recordDelays(1000, 2*time.Millisecond))
+	require.Equal(t, time.Millisecond, recordDelays(2000, 150*time.Microsecond))
+}
+
 func TestLoopServesPostsAndTimersInBothModes(t *testing.T) {
 	loop := startLoop(t)
 	require.NoError(t, loop.Call(func() { loop.SetCycleInterval(time.Millisecond) }))
 	for _, requestCount := range []int{minPacedRequestCount, 0} {
 		require.Eventually(t, func() bool {
 			fired := make(chan struct{})
-			loop.Post(func() {
-				loop.CountRequests(requestCount)
+			loop.PostRequests(requestCount, func() {
 				loop.Schedule(time.Microsecond, func() { close(fired) })
 			})
 			<-fired

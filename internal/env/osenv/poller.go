@@ -61,6 +61,9 @@ type poller struct {
 	watches    map[int32]*Watch
 	events     []unix.EpollEvent
 	isClosed   bool
+	// alarm is a timerfd that the runtime polls, and that nothing reads.
+	alarm           *os.File
+	alarmDescriptor int
 
 	// file is a duplicate of descriptor that the runtime polls, or nil while the loop is paced.
 	file    atomic.Pointer[os.File]
@@ -81,6 +84,11 @@ func newPoller() (*poller, error) {
 		result.collectEvents()
 		return len(result.events) > 0
 	}
+	if result.alarmDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err != nil {
+		result.close()
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	result.alarm = os.NewFile(uintptr(result.alarmDescriptor), "timerfd")
 	// os.NewFile registers only a non-blocking descriptor with the runtime.
 	if err := errors.Join(unix.SetNonblock(descriptor, true), result.attachToRuntime()); err != nil {
 		result.close()
@@ -144,6 +152,16 @@ func (poller *poller) waitForEvents() {
 	}
 }
 
+// sleep is time.Sleep with a resolution below a millisecond. An idle runtime rounds its wait to
+// milliseconds, so the alarm interrupts that wait just after the runtime's timer is due.
+func (poller *poller) sleep(delay time.Duration) {
+	const margin = 5 * time.Microsecond
+	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay + margin))}
+	deadline := time.Now().Add(delay)
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(poller.alarmDescriptor), 0, uintptr(unsafe.Pointer(&expiry)), 0, 0, 0) // Without it, the sleep is only longer.
+	time.Sleep(time.Until(deadline))
+}
+
 // collectEvents does not block, so it bypasses the scheduler's system call accounting.
 func (poller *poller) collectEvents() {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller.descriptor),
@@ -167,5 +185,6 @@ func (poller *poller) dispatchEvents() {
 func (poller *poller) close() {
 	poller.isClosed = true
 	poller.detachFromRuntime()
+	_ = poller.alarm.Close()
 	_ = unix.Close(poller.descriptor)
 }
