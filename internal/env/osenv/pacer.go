@@ -12,15 +12,16 @@ const (
 
 	// pacingPeriod is the time between two decisions.
 	pacingPeriod = time.Second
-	// probeWindow is the length of each half of a probe.
-	probeWindow = 30 * time.Millisecond
+	// probeWindow is the length of each half of a probe. Its first settlingTime is not counted,
+	// because a change of mode holds back or releases the requests of a few intervals.
+	probeWindow, settlingTime = 40 * time.Millisecond, 12 * time.Millisecond
 	// minPacedRequestCount is the number of requests per period below which cycles are not paced.
 	minPacedRequestCount = 1000
 	// maxThroughputLoss is the share of the request rate that pacing may cost.
-	maxThroughputLoss = 0.2
+	maxThroughputLoss = 0.25
 	// A probe that shows a higher loss raises the loss score, and any other lowers it, so that one
 	// stall changes nothing. The loop is paced below lossScoreLimit.
-	initialLossScore, lossScoreLimit, maxLossScore = 3, 2, 5
+	initialLossScore, lossScoreLimit, maxLossScore = 4, 3, 6
 	// periodsPerBackoffProbe spaces the probes at maxLossScore.
 	periodsPerBackoffProbe = 4
 )
@@ -42,13 +43,13 @@ const (
 // the arrivals. Periods follow the wall clock, so that all nodes on a request's path probe together.
 //
 //	| paced | unpaced | the probes' decision ...                  |
-//	0      30        60                                         1000 ms
+//	0       40        80                                        1000 ms
 type pacer struct {
 	period int64
 	stage  pacingStage
 	// isProbing is set from the start of a period with a probe until the end of the probe.
-	isProbing, isSteadyPaced bool
-	lossScore                int
+	isProbing, isSettled, isSteadyPaced bool
+	lossScore                           int
 
 	periodRequestCount, cycleRequestCount int
 	// hasConcurrency is set if a cycle of the period had more than one request.
@@ -73,7 +74,7 @@ func (pacer *pacer) countRequests(count int) {
 	pacer.periodRequestCount += count
 	pacer.cycleRequestCount += count
 	pacer.hasConcurrency = pacer.hasConcurrency || pacer.cycleRequestCount > 1
-	if pacer.stage != stageSteady {
+	if pacer.stage != stageSteady && pacer.isSettled {
 		pacer.arrivalCounts[pacer.stage] += count
 	}
 }
@@ -85,7 +86,7 @@ func (pacer *pacer) finishCycle(wallTime time.Time) (isPaced bool) {
 	if period := int64(sinceEpoch / pacingPeriod); period != pacer.period {
 		pacer.startPeriod(period)
 	}
-	pacer.stage = stageSteady
+	pacer.stage, pacer.isSettled = stageSteady, sinceEpoch%pacingPeriod%probeWindow >= settlingTime
 	if pacer.isProbing {
 		pacer.stage = pacingStage(min(sinceEpoch%pacingPeriod/probeWindow, time.Duration(stageSteady)))
 	}

@@ -43,9 +43,9 @@ func TestPacerFollowsTheKindOfLoad(t *testing.T) {
 		pacedRate, unpacedRate float64
 		minShare, maxShare     float64
 	}{
-		{"independent callers", 4000, 4000, 0.95, 0.97},
-		{"callers that wait for responses", 3000, 9000, 0, 0.01},
-		{"independent callers again", 4000, 4000, 0.95, 0.97},
+		{"independent callers", 4000, 4000, 0.95, 0.961},
+		{"callers that wait for responses", 3000, 9000, 0, 0.011},
+		{"independent callers again", 4000, 4000, 0.95, 0.961},
 		{"light load", 500, 500, 0, 0},
 	} {
 		model.measurePacedShare(12*time.Second, step.pacedRate, step.unpacedRate)

@@ -1,0 +1,109 @@
+# Wake-ups, pacing and processors
+
+## Problem
+
+At the fleet's per-node rate the first real cluster took 690 µs of CPU per write call and its read,
+against a target of 250. It ran 5,000 cycles per second and node, each with a few microseconds of work. On
+these virtual machines a wake-up from idle costs far more than the work.
+
+## Method
+
+Five nodes on a 32-core AMD EPYC virtual machine with one disk, profile `messaging`, open loop. CPU is
+microseconds of all nodes per write call and its read. **Fleet rate** is 20,830 rows/s on 375 shards;
+**high rate** has 20 shards. Unless noted, a figure is the median of three runs of 3 to 4 s on a new
+cluster, with the range in brackets. Such runs have little compaction and many page faults, and the host
+had other tenants: compare within one table only. Differences under 5% are noise.
+
+## Each change alone
+
+| Variant | Fleet rate | Read p50, ms | 150,000 rows/s |
+|---|---|---|---|
+| Blocking `epoll_wait`, 6 processors | 697 (680-700) | 1.3 | 114 (114-127) |
+| Wait in the runtime's poller; raw socket calls | 671 (650-681) | 1.5 | 113 (112-115) |
+| That, and GOMAXPROCS follows the demand | 571 (566-585) | 1.4 | 104 (100-107) |
+| That, and 1 ms cycles instead | 463 (453-476) | 4.4 | 108 (100-108) |
+| Both | 490 (489-492) | 4.6 | 101 (90-101) |
+| Both, with 300 µs of timer slack | 434 (418-438) | 5.0 | 101 (92-102) |
+| Both, with 2 ms cycles | 426 (419-456) | 8.4 | 99 (96-109) |
+| Both, allowing one processor | 464 (441-473) | 5.5 | 98 (92-101) |
+
+- The runtime's poller matters at idle: 2.7% of a core instead of 6.0% ([failure-detector.md](failure-detector.md)).
+- The timer slack slows the runtime's monitor thread, which was 14% of one profile. Restoring a small
+  slack on the other threads gained 0.4 ms of read latency and cost 16% more CPU.
+- One processor raised the unpaced read p99 from 6 to 22 ms, so the minimum is two.
+
+After the clients began to follow the node's interval, at the fleet rate:
+
+| Variant | CPU | Read p50, ms |
+|---|---|---|
+| Unpaced, polling | 521 (513-571) | 1.0 |
+| Unpaced, [reader goroutines](../experiments/reader-goroutines) | 649 (571-654) | 1.0 |
+| Paced, polling | 304 (282-411) | 5.3 |
+| Paced, reader goroutines | 438 (434-489) | 5.0 |
+| Paced, without spacing client requests and write responses | 381 (373-465) | 4.2 |
+| Paced, 2 ms | 287 (250-287) | 9.0 |
+| Paced, mutual TLS (beside 330 without) | 353 (336-407) | 5.6 |
+
+## When to pace
+
+A fixed interval is wrong for callers that wait for each response. Their rate and concurrency can equal
+the fleet's, so no threshold separates the two. The loop therefore probes once a second whether pacing
+lowers the arrival rate. All nodes probe in the same wall-clock window; a node that probed alone would see
+only its own share of a caller's latency.
+
+| Closed loop, rows/s | Never paced | Always paced | Probing |
+|---|---|---|---|
+| 32 callers | 17,500 (15,500-18,200) | 5,700 | 15,100 (15,100-15,500) |
+| 256 callers | 89,900 (66,400-94,000) | 46,400 | 82,500 (71,500-86,400) |
+
+Three versions of the probe were wrong. Decaying sums let one stall turn pacing off for seconds. A score
+that paced after one probe slowed closed-loop callers at their start, which is the likely loss in the table
+above. Counting from the start of each window is biased, because the change of mode holds back or releases
+the requests of a few intervals; on a noisy host, pacing then stopped when CPU was scarcest. The last two
+corrections have model tests, but the table was not measured again.
+
+One client with one write at a time is never paced. Its p50 is 1.1 ms (1.0-1.3), against 0.67 ms for
+[the round trips and an fsync alone](../experiments/latency-floor): 1.6 times, where the target is 1.5. That
+floor overwrites a file, and a new cluster's log still grows, which made a sync 478 µs instead of 354.
+
+## Read latency against CPU
+
+A paced read waits for the client's batch and for three cycles. The runtime also rounded each sleep up to
+a millisecond, so that "1 ms" was 1.4 to 1.6 ms; a timerfd now ends the sleep. At 250,000 rows/s:
+
+| Cycle | CPU | Read p50, ms |
+|---|---|---|
+| Unpaced | 79 (78-93) | 4.4 (4.0-10.8) |
+| 500 µs | 68 (67-68) | 4.7 |
+| 1 ms | 60 (57-61) | 6.1 |
+| 1.5 ms | 55 (54-56) | 7.7 |
+| Requests every 1 ms, [polling every 500 µs](../experiments/half-interval-polling) | 62 (62-63) | 5.5 |
+| Requests every 2 ms, polling every 500 µs | 56 (56-59) | 6.1 |
+
+The guess was that cycles without new requests would be nearly free. In steady state (200,000 rows/s after
+70 s, one run, the variants taking turns every 2 s, latency measured in the server), CPU followed the number
+of cycles, whatever they did:
+
+| Variant | Cycles/s | CPU | Read p50 / p99, ms |
+|---|---|---|---|
+| Polling twice per 1 ms | 1,483 | 94 | 3.2 / 11.9 |
+| With a spare processor | 1,468 | 103 | 3.3 / 11.4 |
+| And confirming with all four followers | 1,489 | 106 | 3.0 / 7.8 |
+| The same with all 6 processors | 1,468 | 107 | 3.0 / 10.2 |
+| The same with 12 reads per task instead of 32 | 1,505 | 112 | 2.8 / 9.6 |
+| The same, polling three times per 1 ms | 1,769 | 114 | 2.8 / 14.1 |
+| The same, polling four times per 2 ms | 1,469 | 105 | 3.3 / 11.3 |
+| The same, polling once per 1 ms | 902 | 92 | 3.7 / 8.5 |
+
+So the loop has one interval, and no spare processor, although 6 processors had lowered the short runs' p99
+from 13 to 10 ms. A round of four or more reads goes to all followers, so that one slow follower does not
+delay it. The default of 750 µs is a compromise between the CPU target and the read p99 limit. The three runs
+of 500 µs, 750 µs and 1 ms that should have decided it were spoiled by the host; the best run of each gave
+77, 66 and 64 µs at a read p99 of 9.0, 15.8 and 16.3 ms.
+
+## What is left
+
+On 18 nodes with 375 replicas and 2,083 write calls per second each, the cost was 319 µs (308-352) at 1 ms
+and 296 µs (285-307) at 2 ms, on a noisy host. The target of 250 is missed. A 12-node profile has 46% in
+Raft, the replicas and the loop's own work, 10% in peer sockets, 9% in log syncs, 9% in gRPC and 11% in the
+scheduler. Stretching the interval when wake-ups are late has a unit test, but no measurement of its own.
