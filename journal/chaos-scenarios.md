@@ -50,5 +50,7 @@ scenario now uses write buffers small enough to flush while the peak is measured
 ## A follower that never caught up
 
 On a machine with a load average above 200, `checkpoint` waited two minutes for one follower's digest in
-four runs. In the one whose files were examined, two followers held less than half of the leader's data:
-they lagged for as long as the open-loop load kept the faster three busy. No stuck state was found.
+four runs. In the one whose files were examined, the nodes' tables ranged from 45 to 117 MiB, and the nodes
+had declared each other down 257 times. The likely cause is a follower that lags for as long as an open-loop
+load exceeds what starved nodes can apply, but that was not proven. The short form, which had two of the four,
+passed once its calls in flight were bounded.

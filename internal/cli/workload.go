@@ -35,6 +35,9 @@ func addPopulationFlags(flags *pflag.FlagSet, config *workload.Config) {
 func newWorkloadRunCommand(app *app) *cobra.Command {
 	config := workload.NewConfig()
 	schedule := workload.Schedule{Duration: time.Minute, OnProgress: app.printWorkloadProgress}
+	schedule.OnReadBack = func() {
+		app.printProgress("reading the checked tenants back, for at most %v", workload.MaxReadBackTime)
+	}
 	valueBytes := sizeFlag(config.ValueBytes)
 	var shardCount int
 	command := &cobra.Command{
@@ -167,6 +170,9 @@ func printWorkloadReport(writer io.Writer, report *workload.Report) {
 	}
 	if report.ErrorCount > 0 {
 		fmt.Fprintf(writer, "Errors:\t%d, of which %d have an unknown outcome; last: %s\n", report.ErrorCount, report.UnknownOutcomeCount, report.LastError)
+	}
+	if !report.IsReadBackComplete {
+		fmt.Fprintln(writer, "Read back:\tonly part of the checked tenants' rows")
 	}
 	printWorkloadCheck(writer, report.Check)
 }

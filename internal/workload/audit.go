@@ -2,6 +2,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -139,6 +140,8 @@ type VerifyOptions struct {
 	Timestamp client.Timestamp
 	// ReadsEveryReplica repeats each tenant's scan on each of its replicas, at the same timestamp.
 	ReadsEveryReplica bool
+	// If Deadline is not zero, no page is begun after it. The hottest tenant comes first.
+	Deadline time.Time
 }
 
 // VerifyRows passes every row of the checked tenants to the checker, and returns how many it read.
@@ -149,8 +152,10 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(verifyingScanCount)
 	var rowCount atomic.Int64
-	for _, owner := range runner.population.ownTenants {
-		if !owner.isWritten.Load() || !runner.recorder.isChecked(owner) || ctx.Err() != nil {
+	hasTime := func() bool { return options.Deadline.IsZero() || time.Now().Before(options.Deadline) }
+	byRank := func(left, right *tenant) int { return cmp.Compare(left.checkRank, right.checkRank) }
+	for _, owner := range slices.SortedFunc(slices.Values(runner.population.ownTenants), byRank) {
+		if !owner.isWritten.Load() || !runner.recorder.isChecked(owner) || ctx.Err() != nil || !hasTime() {
 			continue
 		}
 		group.Go(func() error {
@@ -160,7 +165,7 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 			}
 			scanOptions := client.ScanOptions{Timestamp: options.Timestamp, Limit: verifyPageRowCount}
 			for _, scanOptions.ReplicaNodeID = range replicas {
-				for page := (client.Page{Remaining: newTupleSpan(owner.key), HasMore: true}); page.HasMore; {
+				for page := (client.Page{Remaining: newTupleSpan(owner.key), HasMore: true}); page.HasMore && hasTime(); {
 					var err error
 					runner.recorder.waitForBacklog(ctx)
 					page, err = runner.scanPage(ctx, owner, page.Remaining, scanOptions)

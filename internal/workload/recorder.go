@@ -200,7 +200,7 @@ func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan
 	defer ticker.Stop()
 	var request checkRequest
 	var response checkResponse
-	var busyTime, pruneTime time.Duration
+	var busyTime, pruneTime, pruneDuration time.Duration
 	for isFirst := true; !request.IsLast; isFirst = false {
 		request = checkRequest{Records: request.Records[:0], RecordsLateWrites: recorder.config.RecordsLateWrites}
 		select {
@@ -208,7 +208,10 @@ func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan
 			request.IsLast = true
 		case <-ticker.C:
 		}
-		if now := time.Since(recorder.startTime); recorder.updateSample(now-pruneTime, busyTime, response.KeyCount) || isFirst {
+		// Pruning visits the whole model, so on a slow machine it must not follow itself at once.
+		now := time.Since(recorder.startTime)
+		isPruning := isFirst || (now-pruneTime > 4*pruneDuration && recorder.updateSample(now-pruneTime, busyTime, response.KeyCount))
+		if isPruning {
 			recorder.requestPruning(&request)
 			busyTime, pruneTime = 0, now
 		}
@@ -216,6 +219,9 @@ func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan
 		startTime := time.Now()
 		response = connection.checkBatch(&request)
 		busyTime += time.Since(startTime)
+		if isPruning {
+			pruneDuration = min(busyTime, pruneInterval)
+		}
 		recorder.publishResponse(response)
 	}
 }
@@ -227,12 +233,12 @@ func (recorder *recorder) updateSample(elapsed, busyTime time.Duration, keyCount
 	defer recorder.mutex.Unlock()
 	excess := float64(recorder.recentRowCount) / max(elapsed, time.Second).Seconds() / recorder.config.MaxCheckedRate
 	limit := recorder.rankLimit.Load()
-	if elapsed < pruneInterval && (excess < 2 || limit == 1) {
+	if recorder.recentRowCount == 0 || (elapsed < pruneInterval && (excess < 2 || limit == 1)) {
 		return false
 	}
 	// VerifyRows keeps the checker busy on purpose.
-	isBusy := recorder.recentRowCount > 0 && busyTime.Seconds() > maxBusyShare*elapsed.Seconds() && recorder.verifyingCount.Load() == 0
-	if excess > 1.1 || isBusy || (keyCount > recorder.config.MaxCheckedRowCount && recorder.recentRowCount > 0) {
+	isBusy := busyTime.Seconds() > maxBusyShare*elapsed.Seconds() && recorder.verifyingCount.Load() == 0
+	if excess > 1.1 || isBusy || keyCount > recorder.config.MaxCheckedRowCount {
 		recorder.rankLimit.Store(max(1, uint32(float64(limit)/max(2, excess))))
 	}
 	recorder.recentRowCount = 0

@@ -7,12 +7,17 @@ import (
 	"time"
 )
 
+// MaxReadBackTime limits the reading of the checked tenants after a run.
+const MaxReadBackTime = 30 * time.Second
+
 // Schedule is the timing of Run.
 type Schedule struct {
 	// WarmUp is checked but not measured.
 	WarmUp, Duration time.Duration
 	// OnProgress, if set, is called about once a second.
 	OnProgress func(Progress)
+	// OnReadBack, if set, is called when the load has ended.
+	OnReadBack func()
 }
 
 // Progress describes the last second of a run.
@@ -32,6 +37,8 @@ type Report struct {
 	Measurement
 	ViolationCount int   `json:"violation_count"`
 	Check          Check `json:"check"`
+	// IsReadBackComplete is false if some rows of the checked tenants were not read after the run.
+	IsReadBackComplete bool `json:"read_back_complete"`
 }
 
 // Run generates load for the scheduled time or until ctx ends, then reads back the checked
@@ -58,11 +65,16 @@ func Run(ctx context.Context, database Database, config Config, schedule Schedul
 	runner.reportProgress(ctx, schedule, false, schedule.Duration)
 	runner.StopLoad()
 	measurement, stopError := window.StopWithCPU(finishContext)
-	_, verifyError := runner.VerifyRows(finishContext, VerifyOptions{})
+	if schedule.OnReadBack != nil {
+		schedule.OnReadBack()
+	}
+	deadline := time.Now().Add(MaxReadBackTime)
+	_, verifyError := runner.VerifyRows(finishContext, VerifyOptions{Deadline: deadline})
+	isComplete := verifyError == nil && time.Now().Before(deadline)
 	check := runner.Close()
 	return &Report{
 		Profile: config.Profile, Seed: config.Seed, OfferedRate: config.Rate,
-		Measurement: measurement, ViolationCount: check.ViolationCount, Check: check,
+		Measurement: measurement, ViolationCount: check.ViolationCount, Check: check, IsReadBackComplete: isComplete,
 	}, errors.Join(startError, stopError, verifyError)
 }
 
