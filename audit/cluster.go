@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,10 +33,11 @@ const (
 
 // node is one address and data directory. Only the fault injector uses process.
 type node struct {
-	address, directory string
-	connection         *grpc.ClientConn
-	process            *exec.Cmd
-	exited             chan struct{}
+	// Peers connect to proxyAddress.
+	address, proxyAddress, directory string
+	connection                       *grpc.ClientConn
+	process                          *exec.Cmd
+	exited                           chan struct{}
 	// id changes when the data directory is wiped.
 	id atomic.Uint32
 	// restoreTime is the Unix time in nanoseconds at which an old copy last replaced the directory.
@@ -49,6 +51,10 @@ type cluster struct {
 	id     uint64
 	// hasFailed is set once the cluster has not recovered from a fault. Nothing is retried after that.
 	hasFailed atomic.Bool
+	// isolatedIDs, unless nil, are the nodes on one side of a partition.
+	isolatedIDs atomic.Pointer[[]uint32]
+	// crashCount counts the processes that ended without being killed.
+	crashCount atomic.Int64
 }
 
 // requireNoError ends the run after a failure of the auditor itself.
@@ -58,11 +64,18 @@ func requireNoError(err error) {
 	}
 }
 
+// newCluster uses a loopback address of its own. On 127.0.0.1, a node of another cluster could take
+// a stopped node's port, and then receive the load and the joins.
 func newCluster(binary, directory string, basePort int) *cluster {
-	created := &cluster{binary: binary}
+	created, host := &cluster{binary: binary}, fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
 	for index := range nodeCount {
-		added := &node{address: fmt.Sprintf("127.0.0.1:%d", basePort+index), directory: filepath.Join(directory, fmt.Sprint("node-", index))}
-		var err error
+		added := &node{address: fmt.Sprintf("%s:%d", host, basePort+index), directory: filepath.Join(directory, fmt.Sprint("node-", index))}
+		listener, err := net.Listen("tcp", added.address)
+		requireNoError(err)
+		proxy, err := net.Listen("tcp", host+":0")
+		requireNoError(errors.Join(err, listener.Close()))
+		added.proxyAddress = proxy.Addr().String()
+		go created.runProxy(proxy, added)
 		added.connection, err = grpc.NewClient("passthrough:///"+added.address,
 			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(), grpc.WithDisableRetry(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(17<<20)),
@@ -87,16 +100,18 @@ func (cluster *cluster) startNodes(nodes ...*node) {
 	for _, started := range nodes {
 		log, err := os.OpenFile(started.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		requireNoError(err)
-		process := exec.Command(cluster.binary, "start", "--data-dir", started.directory, "--listen", started.address,
+		process := exec.Command(cluster.binary, "start", "--data-dir", started.directory, "--listen", started.address, "--advertise", started.proxyAddress,
 			"--join", joinAddresses(cluster.nodes[:5]), "--split-keys", "t04/,t08/k20,t12/", "--memory", "128MiB",
 			"--history", history.String(), "--erasure-deadline", erasureDeadline.String())
-		process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4")
+		process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4", "GORACE=halt_on_error=1")
 		process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		requireNoError(errors.Join(process.Start(), log.Close()))
 		exited := make(chan struct{})
 		started.process, started.exited = process, exited
 		go func() {
-			_ = process.Wait() // isRunning reports an exit that nobody caused.
+			if _ = process.Wait(); process.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
+				cluster.crashCount.Add(1)
+			}
 			close(exited)
 		}()
 	}
@@ -162,6 +177,9 @@ func (node *node) getRoutes() (*pb.GetRoutesResponse, error) {
 // checkHealth returns nil if every node answers and every shard tolerates two failures.
 func (cluster *cluster) checkHealth() error {
 	for _, asked := range cluster.nodes {
+		if !asked.isRunning() {
+			return fmt.Errorf("node %s has exited; see %s.log", asked.address, asked.directory)
+		}
 		routes, err := asked.getRoutes()
 		if err != nil {
 			return fmt.Errorf("node %s: %w", asked.address, err)

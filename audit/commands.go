@@ -51,7 +51,7 @@ func (run *auditRun) auditLimits() {
 	} {
 		write := makeWriteRequest(&writeRecord{id: run.lastWriteID.Add(1), puts: []string{key, makeKey(0, 1)}}, newRequestID())
 		invalidate(write)
-		_, _, err := run.sendRequest(&pb.Request{Write: write}, callTimeout)
+		_, _, err := sendRequest(run.pickNode(), &pb.Request{Write: write}, callTimeout)
 		run.checkPromise(promiseLimits, getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a write with a %s returned %v", name, err)
 	}
 }
@@ -60,7 +60,7 @@ func (run *auditRun) auditLimits() {
 // then from each voter.
 func (run *auditRun) readFinalState() {
 	err := run.retryUntilSuccess(recoveryTimeout, func() error {
-		final, err := run.runRead(readRecord{span: allKeys}, 1000, false)
+		final, err := run.runRead(readRecord{span: allKeys}, 1000)
 		if err != nil {
 			return err
 		}
@@ -69,7 +69,7 @@ func (run *auditRun) readFinalState() {
 			bounds := getShardSpan(route.Shard)
 			for _, replica := range route.Shard.Replicas {
 				if err == nil && bounds.start < bounds.end && replica.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER {
-					_, err = run.runRead(readRecord{span: bounds, requestedTimestamp: final.pageTimestamps[0], replicaNode: uint32(replica.Id)}, 1000, false)
+					_, err = run.runRead(readRecord{span: bounds, requestedTimestamp: final.pageTimestamps[0], replicaNode: uint32(replica.Id)}, 1000)
 				}
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -19,14 +20,16 @@ type fault struct {
 
 var faults = []fault{
 	{"kill 2", func(run *auditRun, nodes []*node) { run.restartNodes(false, nodes[:2]...) }},
-	{"pause 2", func(_ *auditRun, nodes []*node) { pauseNodes(nodes[:2]...) }},
+	{"pause 2", func(run *auditRun, nodes []*node) { run.pauseNodes(nodes[:2]...) }},
 	{"old copy behind a pause", (*auditRun).restoreWhileHoldersPause},
+	{"isolate 2", func(run *auditRun, nodes []*node) { run.isolateNodes(nodes[:2]...) }},
 	{"kill all", func(run *auditRun, nodes []*node) { run.restartNodes(false, nodes...) }},
 	{"wipe 1", (*auditRun).wipeNode},
-	{"pause 4", func(_ *auditRun, nodes []*node) { pauseNodes(nodes[:4]...) }},
+	{"pause 4", func(run *auditRun, nodes []*node) { run.pauseNodes(nodes[:4]...) }},
 	{"reboot all, 2 with old copies", func(run *auditRun, nodes []*node) { run.restoreOldCopies(nodes[:2], nodes[2:]) }},
 	{"reboot 2", func(run *auditRun, nodes []*node) { run.restartNodes(true, nodes[:2]...) }},
 	{"2 old copies", func(run *auditRun, nodes []*node) { run.restoreOldCopies(nodes[:2], nil) }},
+	{"isolate 3", func(run *auditRun, nodes []*node) { run.isolateNodes(nodes[:3]...) }},
 	{"corrupt 1", (*auditRun).corruptTables},
 }
 
@@ -50,10 +53,45 @@ func (run *auditRun) injectFaults(deadline time.Time) {
 	}
 }
 
-func pauseNodes(nodes ...*node) {
+func (run *auditRun) pauseNodes(nodes ...*node) {
 	signalNodes(syscall.SIGSTOP, nodes...)
-	sleepUpTo(3 * time.Second)
+	reads := run.startStaleReads(nodes)
 	signalNodes(syscall.SIGCONT, nodes...)
+	reads.Wait()
+}
+
+// isolateNodes cuts nodes off from their peers. They are paused at first, so that their leaders
+// have had no time to step down when they get the reads.
+func (run *auditRun) isolateNodes(nodes ...*node) {
+	var nodeIDs []uint32
+	for _, isolated := range nodes {
+		nodeIDs = append(nodeIDs, isolated.id.Load())
+	}
+	signalNodes(syscall.SIGSTOP, nodes...)
+	run.isolatedIDs.Store(&nodeIDs)
+	reads := run.startStaleReads(nodes)
+	signalNodes(syscall.SIGCONT, nodes...)
+	sleepUpTo(4 * time.Second)
+	run.isolatedIDs.Store(nil)
+	reads.Wait()
+}
+
+// startStaleReads writes through the other nodes, and leaves latest reads of those keys in the
+// sockets of the paused nodes, which do not know that they have lost their leaderships.
+func (run *auditRun) startStaleReads(paused []*node) *sync.WaitGroup {
+	time.Sleep(time.Second)
+	var reads sync.WaitGroup
+	for tenant := range tenantCount {
+		reads.Go(func() {
+			key := makeKey(tenant, rand.IntN(keysPerTenant))
+			run.runToEnd(&writeRecord{puts: []string{key}})
+			for _, target := range paused {
+				reads.Go(func() { _, _ = run.runRead(readRecord{span: makeKeySpan(key), directNode: target}, 1) })
+			}
+		})
+	}
+	time.Sleep(1500*time.Millisecond + rand.N(time.Second))
+	return &reads
 }
 
 func (run *auditRun) restartNodes(isReboot bool, nodes ...*node) {

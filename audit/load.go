@@ -77,7 +77,7 @@ func (writer *writer) runStep() {
 	switch choice := rand.IntN(100); {
 	case choice < 12:
 		key := write.puts[0]
-		read, err := writer.runRead(readRecord{span: makeKeySpan(key)}, 1, false)
+		read, err := writer.runRead(readRecord{span: makeKeySpan(key)}, 1)
 		if err != nil {
 			return
 		}
@@ -106,7 +106,7 @@ func (writer *writer) runStep() {
 	writer.runWrite(write)
 	if len(write.rangeDeletes) > 0 && write.commit != 0 {
 		for _, timestamp := range []uint64{write.cutoff, write.commit - 1, write.commit} {
-			_, _ = writer.runRead(readRecord{span: write.rangeDeletes[0], requestedTimestamp: timestamp}, keysPerTenant, false)
+			_, _ = writer.runRead(readRecord{span: write.rangeDeletes[0], requestedTimestamp: timestamp}, keysPerTenant)
 		}
 	}
 }
@@ -171,7 +171,10 @@ func (run *auditRun) runRandomRead() {
 	case 5:
 		read.limit = 1 + rand.IntN(10)
 	}
-	_, _ = run.runRead(read, 3+rand.IntN(60), rand.IntN(2) == 0)
+	if rand.IntN(2) == 0 {
+		read.directNode = run.pickNode()
+	}
+	_, _ = run.runRead(read, 3+rand.IntN(60))
 }
 
 // repeatRead repeats an earlier read, up to the end of the history, on each replica of its first key.
@@ -185,7 +188,7 @@ func (run *auditRun) repeatRead() {
 		return
 	}
 	read := *reads[oldestIndex+rand.IntN(len(reads)-oldestIndex)]
-	read.requestedTimestamp = read.pageTimestamps[0]
+	read.requestedTimestamp, read.directNode = read.pageTimestamps[0], nil
 	routes, err := run.pickNode().getRoutes()
 	if err != nil {
 		return
@@ -196,7 +199,7 @@ func (run *auditRun) repeatRead() {
 			for _, replica := range route.Shard.Replicas {
 				repeated := read
 				repeated.replicaNode = uint32(replica.Id)
-				group.Go(func() { _, _ = run.runRead(repeated, 100, false) })
+				group.Go(func() { _, _ = run.runRead(repeated, 100) })
 			}
 		}
 	}

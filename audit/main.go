@@ -97,6 +97,7 @@ func (run *auditRun) recordHistory() {
 	run.checkPromise(promiseErasure, len(paths) == 0, "after the last report, %v hold erased values", paths)
 	run.readFinalState()
 	run.listReceipts()
+	run.checkPromise(promiseRecovery, run.crashCount.Load() == 0, "%d nodes exited by themselves", run.crashCount.Load())
 	run.countEvents("writes", len(run.record.writes))
 	run.countEvents("reads", len(run.record.reads))
 }

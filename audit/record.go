@@ -68,8 +68,10 @@ type readRecord struct {
 	// requestedTimestamp is zero for a latest read.
 	requestedTimestamp uint64
 	// pageTimestamps has the read timestamp of each page.
-	pageTimestamps     []uint64
-	replicaNode        uint32
+	pageTimestamps []uint64
+	replicaNode    uint32
+	// directNode, unless nil, is asked to serve the read from its own replica.
+	directNode         *node
 	rows               []row
 	startTime, endTime time.Duration
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -62,11 +63,11 @@ func getFailure(err error) *pb.Error {
 	return nil
 }
 
-// sendRequest makes one attempt on a random node: by a unary method, or on a stream if request is direct.
-func (run *auditRun) sendRequest(request *pb.Request, timeout time.Duration) (response *pb.Response, page *pb.ScanResponse, err error) {
+// sendRequest makes one attempt on target: by a unary method, or on a stream if request is direct.
+func sendRequest(target *node, request *pb.Request, timeout time.Duration) (response *pb.Response, page *pb.ScanResponse, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	service, response := pb.NewKeyValueClient(run.pickNode().connection), &pb.Response{}
+	service, response := pb.NewKeyValueClient(target.connection), &pb.Response{}
 	switch {
 	case request.Direct:
 		return sendOnStream(ctx, service, request)
@@ -125,7 +126,7 @@ func makeWriteRequest(write *writeRecord, id *pb.RequestId) *pb.WriteRequest {
 // attemptWrite returns an unknown outcome unless the answer is final.
 func (run *auditRun) attemptWrite(request *pb.WriteRequest, timeout time.Duration) (writeResult, error) {
 	isDirect := rand.IntN(4) == 0 && (request.Cutoff != 0 || len(request.RangeDeletes) == 0)
-	response, _, err := run.sendRequest(&pb.Request{Write: request, Direct: isDirect}, timeout)
+	response, _, err := sendRequest(run.pickNode(), &pb.Request{Write: request, Direct: isDirect}, timeout)
 	switch failure := getFailure(err); {
 	case err == nil:
 		return writeResult{outcome: outcomeAcknowledged, commit: response.Write.CommitTimestamp, cutoff: response.Write.Cutoff, purgeID: response.Write.PurgeId}, nil
@@ -160,7 +161,7 @@ func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.Re
 // fetchCutoff returns zero if no majority answers within callTimeout.
 func (run *auditRun) fetchCutoff(spans []span) (cutoff uint64) {
 	_ = run.retryUntilSuccess(callTimeout, func() error {
-		response, _, err := run.sendRequest(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}, attemptTimeout)
+		response, _, err := sendRequest(run.pickNode(), &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}, attemptTimeout)
 		cutoff = response.GetGetTimestamp().GetTimestamp()
 		return err
 	})
@@ -168,11 +169,11 @@ func (run *auditRun) fetchCutoff(spans []span) (cutoff uint64) {
 }
 
 // runRead makes one attempt for each page, and records read if all succeed. A span of one key is a get.
-func (run *auditRun) runRead(read readRecord, pageLimit int, isDirect bool) (*readRecord, error) {
+func (run *auditRun) runRead(read readRecord, pageLimit int) (*readRecord, error) {
 	read.rows, read.pageTimestamps, read.startTime = nil, nil, run.record.getTime()
 	timestamp := read.requestedTimestamp
 	for remaining := convertSpans(read.span)[0]; remaining != nil && (read.limit == 0 || len(read.rows) < read.limit); {
-		request := &pb.Request{Direct: isDirect}
+		request := &pb.Request{Direct: read.directNode != nil}
 		if read.limit > 0 {
 			pageLimit = min(pageLimit, read.limit-len(read.rows))
 		}
@@ -181,7 +182,7 @@ func (run *auditRun) runRead(read readRecord, pageLimit int, isDirect bool) (*re
 		} else {
 			request.Scan = &pb.ScanRequest{Span: remaining, ReadTimestamp: timestamp, ReplicaNodeId: read.replicaNode, Reverse: read.isReverse, Limit: uint32(pageLimit)}
 		}
-		response, page, err := run.sendRequest(request, 3*attemptTimeout)
+		response, page, err := sendRequest(cmp.Or(read.directNode, run.pickNode()), request, 3*attemptTimeout)
 		if err != nil {
 			run.checkHistory(timestamp, err)
 			return nil, fmt.Errorf("read %q at %d on node %d: %w", read.span, timestamp, read.replicaNode, err)
