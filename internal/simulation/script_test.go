@@ -31,7 +31,7 @@ type scenario struct {
 // runScenario runs script on several seeds. configure may be nil.
 func runScenario(t *testing.T, configure func(*parameters), script func(*scenario)) {
 	t.Parallel()
-	for seed := range uint64(8) {
+	for seed := range uint64(10) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { runScript(t, seed, configure, script) })
 	}
 }
@@ -49,7 +49,7 @@ func runScript(t *testing.T, seed uint64, configure func(*parameters), script fu
 	cluster.startMachines()
 	cluster.requireProgress(cluster.findProblem)
 	cluster.runFor(time.Second)
-	script(&scenario{cluster, t, cluster.newClient(true, 5*time.Second)})
+	script(&scenario{cluster, t, cluster.newClient(true, 3*time.Second)})
 	cluster.world.Heal()
 	cluster.world.SetFilter(nil)
 	cluster.endFaults()
@@ -61,7 +61,7 @@ func runScript(t *testing.T, seed uint64, configure func(*parameters), script fu
 func (scenario *scenario) waitForCall(start func(done func(*pb.Error))) (failure *pb.Error) {
 	isDone := false
 	start(func(result *pb.Error) { isDone, failure = true, result })
-	scenario.runUntil(func() bool { return isDone }, 2*time.Minute)
+	scenario.runUntil(func() bool { return isDone }, time.Minute)
 	require.NoError(scenario.t, scenario.failure)
 	require.True(scenario.t, isDone)
 	scenario.runFor(time.Nanosecond) // The next call starts strictly later.
