@@ -60,7 +60,8 @@ Three versions of the probe were wrong. Decaying sums let one stall turn pacing 
 that paced after one probe slowed closed-loop callers at their start, which is the likely loss in the table
 above. Counting from the start of each window is biased, because the change of mode holds back or releases
 the requests of a few intervals; on a noisy host, pacing then stopped when CPU was scarcest. The last two
-corrections have model tests, but the table was not measured again.
+corrections have model tests, but the table was not measured again. On an overloaded machine, 64
+closed-loop callers still had 12 to 38% of their cycles paced.
 
 One client with one write at a time is never paced. Its p50 is 1.1 ms (1.0-1.3), against 0.67 ms for
 [the round trips and an fsync alone](../experiments/latency-floor): 1.6 times, where the target is 1.5. That

@@ -36,5 +36,8 @@ row ran at the same time, once.
 | Wait in the runtime's poller, and use raw socket calls ([event-loop.md](event-loop.md)) | 6.0% | 2.7% |
 | Send at multiples of 100 ms on the wall clock, so that arrivals share wake-ups | 3.2% | 2.1% |
 
+With the later changes to the loop, one run gave 1.7% at 375 replicas and 15 peers, 10 s after the
+pre-split. Three seconds after a pre-split, on a noisy host, it was 5 to 11%.
+
 A 200 ms interval would halve the rest, but leaves 300 ms instead of 400 ms for a stall before a needless
 election. It was not built.
