@@ -1,0 +1,18 @@
+# What real machines revealed
+
+The current figures are in `docs/performance-fleet.md`. These are the attempts before them.
+
+| Run | What happened | Change |
+|---|---|---|
+| 5 four-core servers, 1 generator, 60,000 rows/s | Stuck at 45,000 rows/s with idle CPUs. I suspected gRPC flow control. It was the generator's tunnel: 230 MB/s of read results. | One generator per 25,000 rows/s. |
+| 18 two-core servers at the fleet's per-node rate | Machines 99% busy, Tidemark 0.7 cores, write p50 43 ms. | [Prompt followers](prompt-followers.md) and [paced cycles](event-loop.md). |
+| 30 servers at 8,000, 30,000 and 60,000 rows/s | Write p50 9, 19 and 26 ms. At the lowest rate a node used 0.4 cores for 1,800 wake-ups per second. | The cycle interval stretches when wake-ups are late. |
+| 120 servers, first attempt | Six nodes stalled, and 41,000 calls timed out. | [Bounded cross-shard writes](reads-and-prepared-writes.md). |
+| 5 servers, power loss, three return, `recover` | Recovery worked, then the 130,000 waiting calls arrived through forwarding. Each was retried about ten times; nodes executed 1.7 million reads for 100,000 answers, and goodput stayed near 300 rows/s until the load ended. | The client keeps its backlog, and the coordinator's queues are small ([client](client.md)). The same run then drained in about 6 s. |
+
+Neither collapse appeared in the simulation, where work takes no time, or on loopback, where nodes had
+spare cores.
+
+Still unexplained in the 10-minute run: one generator's timeouts on one node, and a stall of about 4 s
+on eight nodes at once. The stall coincided with the five-server collapse above, which ran on the same
+hosts at that time.
