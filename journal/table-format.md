@@ -15,7 +15,13 @@ under a third, and opening and positioning the iterators was more than a third o
 | sstable: columnar 16 KiB blocks, MinLZ, Bloom filter | 1,120 | 1,470 | 22.2 | 90 | 59 (48–72) |
 | This format, with a newer MinLZ at the same level | 560 | 590 | 18.5 | 81 | 41 (31–47) |
 
-`BenchmarkTable` in `experiments/pebble-comparison` keeps the sstable code, and compares the formats alone.
+`BenchmarkTable` in `experiments/pebble-comparison` keeps the sstable code, and compares the formats alone, on one table of
+four million 200-byte rows. Medians of three runs on a busy machine:
+
+| | Write, ns/row | Bulk read, ns/row | Get, µs | Newest 50, µs | Bytes/row |
+|---|---|---|---|---|---|
+| sstable | 920 | 128 | 6.7 | 14.6 | 127 |
+| This format | 490 | 80 | 4.1 | 7.0 | 118 |
 
 ## Why it is faster
 

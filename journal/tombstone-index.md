@@ -50,6 +50,10 @@ second set of runs, on a busier machine); the table is in
 cutoff needs no search at all. Inserting 100,000 tombstones takes 0.07 to 0.3 s in one batch, and 11 to 17 µs each one at
 a time.
 
+Once the engine's own reads were faster, the same index cost up to 2.4 times the read without tombstones. Prefetching a
+node's bounds and cutoffs together took about a tenth off the reads under tombstones. The worst case, a scan over a
+staircase that crosses a bound at nearly every row, is now at the limit of 2.0 times.
+
 Draining 50,000 range deletes with 256 MiB of writes first took 2.9 s. I suspected the index, but it accounted for 0.15 s;
 86% was in the write buffer's B-tree. With the redesigned buffer, `BenchmarkDrainBacklog` takes 0.5 to 0.8 s without a read,
 and 1.0 to 2.0 s with the first read, on a machine with a load average of 200.

@@ -93,6 +93,7 @@ func (cursor *levelCursor) moveTo(key []byte, direction int, readTimestamp hlc.T
 	low, high := 0, level.getLeafCount()
 	switch {
 	case cursor.endLeaf == 0:
+		low, high = level.findNode(key)
 	case direction > 0:
 		low = cursor.endLeaf - 1
 		step := 1
@@ -113,6 +114,9 @@ func (cursor *levelCursor) moveTo(key []byte, direction int, readTimestamp hlc.T
 		return
 	}
 	if cursor.endLeaf == 0 || leaf/fanout != cursor.startLeaf/fanout {
+		if cursor.endLeaf != 0 {
+			level.prefetchNode(leaf / fanout)
+		}
 		cursor.inherited = level.tree.findInheritedCutoff(leaf, readTimestamp)
 	}
 	node := &level.tree.tiers[0][leaf/fanout]

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/prefetch"
 )
 
 // level is an immutable, non-empty set of tombstones. Their distinct bounds divide the key space
@@ -48,6 +49,26 @@ func (level *level) appendBound(key []byte) int32 {
 		level.boundOffsets = append(level.boundOffsets, len(level.boundBytes))
 	}
 	return int32(level.getLeafCount() - 1)
+}
+
+// findNode returns the leaves of the tier-0 node that holds key, and prefetches them.
+func (level *level) findNode(key []byte) (startLeaf, endLeaf int) {
+	position := sort.Search(len(level.tree.tiers[0])-1, func(position int) bool {
+		return bytes.Compare(level.getBound((position+1)*fanout), key) > 0
+	})
+	level.prefetchNode(position)
+	return position * fanout, min((position+1)*fanout, level.getLeafCount())
+}
+
+// prefetchNode overlaps the cache misses of a search, or a scan, within one tier-0 node.
+func (level *level) prefetchNode(position int) {
+	const maxBoundBytes = 4 << 10
+	offsets := level.boundOffsets[position*fanout : min((position+1)*fanout+1, len(level.boundOffsets))]
+	prefetch.LoadSlice(level.tree.tiers[0][position : position+1])
+	prefetch.LoadSlice(offsets)
+	if bounds := level.boundBytes[offsets[0]:offsets[len(offsets)-1]]; len(bounds) <= maxBoundBytes {
+		prefetch.LoadSlice(bounds)
+	}
 }
 
 // findLeaf returns the leaf in [low, high) that holds key.
