@@ -75,7 +75,9 @@ type Stats struct {
 type Log struct {
 	options                Options
 	lineage, parentLineage uint64
-	stats                  Stats
+	// recoveredLineage is that of the last recovered segment, or zero.
+	recoveredLineage uint64
+	stats            Stats
 
 	groupsByKey map[GroupKey]*Group
 	groups      []*Group // In order of creation.

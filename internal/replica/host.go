@@ -81,6 +81,8 @@ type Host struct {
 	stats     Stats
 	encoder   encoder
 	latencies peerLatencies
+	// nextLineages maps a lineage of a peer's log to the first one that was seen to continue it.
+	nextLineages map[uint64]uint64
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -128,7 +130,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
+	host := &Host{HostOptions: options, nextLineages: make(map[uint64]uint64), latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads

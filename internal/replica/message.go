@@ -29,6 +29,7 @@ const (
 	// KindNotLeader says that the sender does not lead in Term.
 	KindNotLeader
 	// KindProbe comes from an unverified replica, and asks for a KindProbeReply with its Nonce.
+	// Index is the lineage of the sender's log, and LogTerm the lineage that it continues.
 	KindProbe
 	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry.
 	KindProbeReply
@@ -65,6 +66,7 @@ const (
 	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
 	flagReject                                 // Encodes Raft.Reject.
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
+	flagOldCopy                                // On KindProbeReply: another copy of the receiver's data directory has run.
 )
 
 // Message goes from one replica of a shard to another.

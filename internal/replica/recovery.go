@@ -50,6 +50,11 @@ func (replica *Replica) handleProbeReply(message *Message) {
 	if verification.isVerified || message.Nonce != verification.nonce || replica.findProbeReply(message.From) != nil {
 		return
 	}
+	if message.hasFlag(flagOldCopy) && verification.isIntact {
+		replica.logger.Warn("a later copy of this data directory has run elsewhere, so this replica catches up before it votes")
+		verification.isIntact = false
+		replica.persistVerification()
+	}
 	verification.replies = append(verification.replies, probeReply{message.From, message.flags, message.Term, message.Index, message.LogTerm})
 	if len(verification.replies) == len(replica.state.Descriptor.Replicas)-1 {
 		replica.evaluateProbe()

@@ -188,6 +188,7 @@ func (replica *Replica) tickVerification(now time.Duration) {
 	}
 	verification.replies, verification.nextProbeTime = verification.replies[:0], now+probeInterval
 	probe := Message{Kind: KindProbe, Nonce: verification.nonce}
+	probe.Index, probe.LogTerm = replica.host.Log.GetLineages()
 	if verification.admission.minTerm == 0 {
 		probe.flags = flagNeedsMarker
 	}
@@ -203,13 +204,26 @@ func (replica *Replica) tickVerification(now time.Duration) {
 	}
 }
 
+// recordLineage reports whether another process has already continued a peer's previous lineage. The
+// peer's witness cannot know that if the other process ran on another machine.
+func (host *Host) recordLineage(current, previous uint64) (isOldCopy bool) {
+	if host.nextLineages[previous] == 0 {
+		host.nextLineages[previous] = current
+	}
+	return previous != 0 && host.nextLineages[previous] != current
+}
+
 func (replica *Replica) handleProbe(message *Message) {
 	// The failure detector misses a restart if it never heard from the previous process.
 	if message.From == replica.leaderID && !message.hasFlag(flagLeader) {
 		replica.forgetLeader()
 	}
 	index, logTerm := replica.getLastEntry()
-	replica.sendMessage(message.From, &Message{Kind: KindProbeReply, Nonce: message.Nonce, Term: replica.hardState.Term, Index: index, LogTerm: logTerm})
+	reply := Message{Kind: KindProbeReply, Nonce: message.Nonce, Term: replica.hardState.Term, Index: index, LogTerm: logTerm}
+	if replica.host.recordLineage(message.Index, message.LogTerm) {
+		reply.flags = flagOldCopy
+	}
+	replica.sendMessage(message.From, &reply)
 	follower := replica.leadership.findFollower(message.From)
 	if follower == nil || !message.hasFlag(flagNeedsMarker) {
 		return

@@ -8,7 +8,9 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -94,14 +96,32 @@ func TestPowerLossNeedsEveryVoterOrRecovery(t *testing.T) {
 // Three replicas acknowledge a write. One returns with an old disk while the other two are cut off.
 func TestOldDiskCannotElectLeaderThatLacksAcknowledgedWrite(t *testing.T) {
 	cluster := startTestCluster(t, 5)
-	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
-	restored, oldCopy := followers[0], followers[0].fileSystem.Clone()
+	restored := cluster.listFollowers()[0]
+	cluster.requireOldCopyWaits(restored, restored.fileSystem.Clone(), restored.witness)
+}
+
+// The data directory is copied to another machine and runs there. The first machine still has the
+// old copy, and a witness that matches it.
+func TestOldCopyOnItsFormerMachineCannotElectLeader(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	moved := cluster.listFollowers()[0]
+	moved.kill()
+	oldCopy, oldWitness := moved.fileSystem.Clone(), moved.witness
+	moved.witness = &raftlog.MemoryWitness{}
+	cluster.startNode(moved)
+	cluster.waitUntil("verification", 5*time.Second, moved.isVerified)
+	cluster.requireOldCopyWaits(moved, oldCopy, oldWitness)
+}
+
+func (cluster *testCluster) requireOldCopyWaits(restored *testNode, oldCopy *memfs.FS, witness *raftlog.MemoryWitness) {
+	t, leader, followers := cluster.t, cluster.waitForLeader(), cluster.listFollowers()
+	require.Same(t, restored, followers[0])
 	holders, others := []identity.NodeID{leader.id, followers[1].id}, []identity.NodeID{followers[2].id, followers[3].id}
 	cluster.world.Partition(append(holders, restored.id), others)
 	cluster.put("first", "acknowledged")
 
 	restored.kill()
-	restored.fileSystem = oldCopy
+	restored.fileSystem, restored.witness = oldCopy, witness
 	cluster.world.Heal()
 	cluster.world.Partition(holders, append(others, restored.id))
 	cluster.startNode(restored)
