@@ -14,8 +14,13 @@ most ten calls in flight, and faults placed just after elections and acknowledge
 
 ## Bugs
 
-No seed found a wrong read. Nearly every failure was a shard that never served again, which is why the
-progress check matters as much as the checker.
+One bug could have lost data. Seed 1,069,832 delivered the vote request of a finished recovery election to a
+voter that had since returned from an old disk. It granted the request, took the winner's heartbeat as its
+admission, and skipped the rejoin; Raft panicked on a commit index beyond its log. The protocol model had
+not found it. A vote now carries the voter's nonce, and only the winner's confirmation of that nonce admits it.
+
+No seed found a wrong read. Most failures were a shard that never served again, which is why the progress
+check matters as much as the checker.
 
 | Frequency | Cause | Fix |
 |---|---|---|
@@ -27,6 +32,8 @@ progress check matters as much as the checker.
 | 1 in 3,000 | The log was truncated while a snapshot streamed, so another followed, for ever. | The log is kept for it, up to four times its limit. |
 | 1 in 20,000 | The outgoing voter was erased, the others forgot that commit in a power loss, and two disks were lost. The old half had no majority. | An erased outgoing voter ends the joint configuration. |
 | 1 in 20,000 | A follower of an idle shard found corruption, and no message ever told the leader. | It asks for a snapshot. |
+| 1 in 20,000 | A leader restarted before its followers' failure detectors had heard from it, so they saw no restart. | A probe from the leader, without its leader flag, ends its leadership. |
+| 1 in 70,000 | A founder without a directory replica lost its cache of the records, and knew no address. | It keeps the founders' addresses. |
 | 1 in 400 | A new node spent each call's whole timeout on two dead directory replicas, and never reported. | The rotation continues across calls. |
 | 1 in 700 | The first directory leader had lost the founding records. | Another founder takes over. |
 
@@ -44,4 +51,6 @@ the leadership around; and when all were ineligible, each waited four long backo
   simulated network duplicates.
 - **The second was the checker's.** A precondition names no value, but had fixed the winner among two puts with
   one timestamp. A clock with 50 ms resolution makes such ties common.
+- **Follow-up calls started at the instant of the acknowledgement,** so the checker took them as concurrent.
+  Only an [injected bug](injected-bugs.md) that survived showed it.
 - **The damage limit counted machines,** so one machine could lose three disks of one shard. It counts node IDs.

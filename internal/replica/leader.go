@@ -88,7 +88,7 @@ func (replica *Replica) startLeading() {
 	replica.logger.Debug("became leader", "term", replica.hardState.Term)
 	replica.leadership = &leadership{term: replica.hardState.Term, isUrgent: true, commitTime: replica.host.Loop.GetMonotonicTime()}
 	replica.updateFollowers()
-	replica.recordRecoveryWinner(replica.id, replica.hardState.Term)
+	replica.admitRecoveryVoters(0)
 	replica.markChanged()
 }
 

@@ -34,7 +34,8 @@ const (
 	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry.
 	KindProbeReply
 	// KindAdmission says that the marker for Nonce is committed at Index in Term, and that the
-	// leader believes the receiver to hold the entry at MatchIndex with LogTerm.
+	// leader believes the receiver to hold the entry at MatchIndex with LogTerm. With flagRecovery,
+	// it says that the vote with Nonce helped to win Term.
 	KindAdmission
 	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
 	KindTermRequest

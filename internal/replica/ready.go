@@ -118,6 +118,8 @@ func (replica *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
 	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
 	if raftMessage.GetType() == raftpb.MsgVote && replica.isRecoveryTerm(raftMessage.GetTerm()) {
 		message.flags = flagRecovery
+	} else if raftMessage.GetType() == raftpb.MsgVoteResp {
+		replica.labelRecoveryVote(raftMessage)
 	} else if replica.isLazy && raftMessage.GetType() == raftpb.MsgAppResp && !raftMessage.GetReject() {
 		message.flags = flagLazy
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -199,6 +200,9 @@ func (replica *Replica) handleRecoveryVote(message *Message) {
 		recovery.isForced = false
 		return
 	}
+	if recovery.hasWinner {
+		return // The voter may have followed this leader since, and forgotten it. It rejoins.
+	}
 	if !replica.hasRecoveryVote(message.From) {
 		recovery.votes = append(recovery.votes, message.Raft)
 	}
@@ -227,13 +231,33 @@ func (replica *Replica) releaseRecoveryVotes() {
 	}
 }
 
-// recordRecoveryWinner reports whether leader, in term, is the candidate that this replica supported.
-func (replica *Replica) recordRecoveryWinner(leader identity.ReplicaID, term uint64) bool {
-	recovery := &replica.verification.recovery
-	if recovery.term != term || recovery.candidate != leader || recovery.candidateBoot != replica.host.Transport.GetBootID(leader.GetNode()) {
-		return false
+// labelRecoveryVote adds the nonce of this attempt to a vote in a recovery election.
+func (replica *Replica) labelRecoveryVote(vote *raftpb.Message) {
+	if verification := &replica.verification; verification.recovery.term == vote.GetTerm() && uint64(verification.recovery.candidate) == vote.GetTo() {
+		vote.Context = binary.LittleEndian.AppendUint64(nil, verification.nonce)
 	}
-	// While the winner is heard from, its first commit may just be slow.
-	recovery.hasWinner, recovery.startTime = true, replica.host.Loop.GetMonotonicTime()
-	return true
+}
+
+// admitRecoveryVoters tells each voter of a won election, or only the one with id unless that is
+// zero, that its vote was counted. Granting alone admits no one: a request can arrive long after its
+// election, at an old disk that has forgotten its acknowledgements to the winner.
+func (replica *Replica) admitRecoveryVoters(id identity.ReplicaID) {
+	recovery := &replica.verification.recovery
+	if replica.leadership == nil || !replica.isRecoveryTerm(replica.leadership.term) {
+		return
+	}
+	recovery.hasWinner = true
+	for _, vote := range recovery.votes {
+		if voter := identity.ReplicaID(vote.GetFrom()); len(vote.Context) == 8 && (id == 0 || id == voter) {
+			replica.sendMessage(voter, &Message{Kind: KindAdmission, flags: flagRecovery, Nonce: binary.LittleEndian.Uint64(vote.Context), Term: recovery.term})
+			replica.sendHeartbeat(voter)
+		}
+	}
+}
+
+// isRecoveryWinner reports whether leader, in term, has won with this replica's vote.
+func (replica *Replica) isRecoveryWinner(leader identity.ReplicaID, term uint64) bool {
+	recovery := &replica.verification.recovery
+	return recovery.hasWinner && recovery.term == term && recovery.candidate == leader &&
+		recovery.candidateBoot == replica.host.Transport.GetBootID(leader.GetNode())
 }

@@ -157,7 +157,9 @@ func (replica *Replica) admitRaftMessage(message *Message) bool {
 		return verification.recovery.hasWinner && verification.recovery.candidate == replica.id
 	case messageType != raftpb.MsgApp && messageType != raftpb.MsgHeartbeat:
 		return false
-	case replica.recordRecoveryWinner(message.From, term):
+	case replica.isRecoveryWinner(message.From, term):
+		// While the winner is heard from, its first commit may just be slow.
+		verification.recovery.startTime = replica.host.Loop.GetMonotonicTime()
 		return true
 	case verification.admission.minTerm == 0 || term < verification.admission.minTerm:
 		return false
@@ -228,6 +230,7 @@ func (replica *Replica) handleProbe(message *Message) {
 	if follower == nil || !message.hasFlag(flagNeedsMarker) {
 		return
 	}
+	replica.admitRecoveryVoters(message.From)
 	follower.isVerified, follower.marker.isSent = false, false
 	if follower.marker.nonce != message.Nonce {
 		follower.marker = marker{nonce: message.Nonce, timestamp: replica.highestLogTimestamp + 1}
@@ -262,6 +265,10 @@ func (replica *Replica) processMarkers() {
 func (replica *Replica) handleAdmission(message *Message) {
 	verification := &replica.verification
 	if verification.isVerified || message.Nonce != verification.nonce || verification.admission.minTerm != 0 {
+		return
+	}
+	if recovery := &verification.recovery; message.hasFlag(flagRecovery) {
+		recovery.hasWinner = recovery.hasWinner || recovery.term == message.Term && recovery.candidate == message.From
 		return
 	}
 	verification.admission = admission{minTerm: message.Term, markerIndex: message.Index}

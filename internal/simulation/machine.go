@@ -48,6 +48,8 @@ type machine struct {
 	// process and node are nil while the machine is down.
 	process *simenv.Process
 	node    *node.Node
+	// transport is that of the latest process.
+	transport *simenv.Transport
 	// onStop holds the callbacks of the requests in progress, whose connections break with the process.
 	onStop     []func()
 	startTimer env.Timer
@@ -178,13 +180,14 @@ func (machine *machine) start() {
 		machine.setSyncDuration(machine.syncDuration)
 	}
 	clock := hlc.NewClock(coarseClock{process, cluster.clockResolution}, maxClockOffset)
+	machine.transport = process.NewTransport(machine.id, machine.getAddress(), clock)
 	config := node.Config{
 		Identity: node.Identity{ClusterID: clusterID, NodeID: machine.id}, Seed: machine.seed,
 		Address: machine.getAddress(), DataDirectory: dataDirectory, Budgets: &cluster.budgets,
 		History: cluster.historyDuration, ErasureDeadline: cluster.erasureDeadline, RecoveryTimeout: cluster.recoveryTimeout,
 		Tuning: directory.Tuning{RepairDelay: cluster.repairDelay, DisableBalancing: !cluster.isBalancing},
 		Loop:   process, Executor: process, FS: machine.disk, Clock: clock,
-		Transport: process.NewTransport(machine.id, machine.getAddress(), clock),
+		Transport: machine.transport,
 		Witness:   machine.witness, Random: cluster.world.NewRandom(), Logger: cluster.newLogger(machine.id),
 		OnFailure: func(err error) {
 			if machine.process == process {

@@ -7,13 +7,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -92,6 +95,37 @@ func TestFollowersNoticeALeaderThatRestartsRightAfterAnOutage(t *testing.T) {
 		scenario.runFor(5 * time.Millisecond)
 		scenario.world.SetFilter(nil)
 		require.True(scenario.t, scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 2*time.Second))
+	})
+}
+
+// The election is long over. Granting its request must not let an old disk skip the rejoin.
+func TestOldDiskIsNotAdmittedByADelayedRecoveryVoteRequest(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		requests := map[identity.NodeID][]byte{}
+		scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+			if message, err := replica.DecodeMessage(payload); channel == transport.ChannelReplica && err == nil &&
+				message.Shard == firstShard && message.Raft.GetType() == raftpb.MsgVote {
+				requests[to] = payload
+			}
+			return true
+		})
+		oldDisks := map[*machine]*memfs.FS{}
+		for _, machine := range scenario.machines {
+			oldDisks[machine] = machine.disk.Clone()
+		}
+		scenario.powerOffAll()
+		scenario.putKey(1, 3)
+		scenario.runFor(time.Second)
+
+		leader, victim := scenario.listVoters()[0], scenario.listVoters()[1]
+		scenario.world.SetBlocked(victim.id, leader.id, true)
+		victim.powerOff(time.Millisecond)
+		victim.disk = oldDisks[victim]
+		scenario.runFor(5 * time.Millisecond)
+		leader.process.Post(func() { leader.transport.Send(victim.id, transport.ChannelReplica, requests[victim.id]) })
+		scenario.runFor(5 * time.Millisecond)
+		scenario.world.Heal()
+		scenario.putKey(1, 1)
 	})
 }
 
