@@ -116,6 +116,8 @@ func TestErrorsTellWhetherAWriteMayHaveBeenApplied(t *testing.T) {
 		expected error
 	}{
 		{[]pb.ErrorCode{pb.ErrorCode_ERROR_CODE_DISK_FULL}, ErrDiskFull},
+		// Another process may have applied a named batch.
+		{[]pb.ErrorCode{pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED}, ErrOutcomeUnknown},
 		{[]pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNAVAILABLE, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED}, ErrPermissionDenied},
 		{[]pb.ErrorCode{pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, pb.ErrorCode_ERROR_CODE_DISK_FULL}, ErrOutcomeUnknown},
 		{[]pb.ErrorCode{pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED}, ErrPreconditionFailed},

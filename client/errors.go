@@ -36,7 +36,7 @@ var (
 var errorKinds = map[pb.ErrorCode]error{
 	pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:     ErrOutcomeUnknown,
 	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:    ErrInvalidArgument,
-	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     ErrInvalidArgument,
+	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     ErrOutcomeUnknown,
 	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
 	pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  ErrBelowGCThreshold,
 	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:         ErrUnavailable,
