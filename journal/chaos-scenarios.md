@@ -49,8 +49,8 @@ scenario now uses write buffers small enough to flush while the peak is measured
 
 ## A follower that never caught up
 
-On a machine with a load average above 200, `checkpoint` waited two minutes for one follower's digest in
-four runs. In the one whose files were examined, the nodes' tables ranged from 45 to 117 MiB, and the nodes
-had declared each other down 257 times. The likely cause is a follower that lags for as long as an open-loop
-load exceeds what starved nodes can apply, but that was not proven. The short form, which had two of the four,
-passed once its calls in flight were bounded.
+On a machine with a load average of 150 to 250, `checkpoint` waited two minutes for every replica's digest in
+five runs. In the one that was watched, a returning 64 MiB node installed 14 snapshots in a row: it applied
+about half as fast as the others, so the leader's log reached its cap of 96 MiB each time. Nothing slows a
+majority down for a follower, so a follower that is slower than the load never catches up. No answer was
+wrong. The short form, which had two of the five, passed once its calls in flight were bounded.
