@@ -118,7 +118,7 @@ func TestNodeRefusesTheWrongDirectoryOrCluster(t *testing.T) {
 	defer listener.Close()
 	processID, err := node.GetProcessID()
 	require.NoError(t, err)
-	require.Contains(t, runner.requireExit(exitFailure, "start", "--data-dir", node.DataDirectory, "--listen", listener.Addr().String()).stderr,
+	require.Contains(t, runner.requireExit(exitFailure, "start", "--memory=256MiB", "--data-dir", node.DataDirectory, "--listen", listener.Addr().String()).stderr,
 		fmt.Sprintf("is in use by process %d", processID))
 	require.NoError(t, node.Kill())
 
@@ -129,7 +129,7 @@ func TestNodeRefusesTheWrongDirectoryOrCluster(t *testing.T) {
 		"a new node needs --join": {"--data-dir=" + t.TempDir()},
 	} {
 		reopened, err := local.Load(local.Options{Directory: filepath.Dir(node.DataDirectory), ConfigureProcess: func(_ *local.Node, process *local.Process) {
-			process.Arguments = append([]string{process.Arguments[0], "start", "--data-dir=" + node.DataDirectory, "--listen=" + node.Address}, arguments...)
+			process.Arguments = append([]string{process.Arguments[0], "start", "--memory=256MiB", "--data-dir=" + node.DataDirectory, "--listen=" + node.Address}, arguments...)
 		}})
 		require.NoError(t, err)
 		require.NoError(t, reopened.StartProcess(reopened.Nodes[0]))

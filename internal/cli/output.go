@@ -59,8 +59,10 @@ func printRow(writer io.Writer, cells ...any) {
 	fmt.Fprintln(writer, strings.Join(texts, "\t"))
 }
 
-// printProgress prints one line to standard error.
+// printProgress prints one line to standard error. It is safe for concurrent use.
 func (app *app) printProgress(format string, arguments ...any) {
+	app.progressMutex.Lock()
+	defer app.progressMutex.Unlock()
 	fmt.Fprintf(app.stderr, format+"\n", arguments...)
 }
 
