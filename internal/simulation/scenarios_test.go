@@ -211,6 +211,29 @@ func TestMoveSurvivesTwoLostDisksAfterTheOutgoingVoterIsErased(t *testing.T) {
 	})
 }
 
+// The outgoing voter wins an election with the end of the move in its log, and commits its own removal.
+func TestFollowersReplaceALeaderThatRemovesItself(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		leader, outgoing := scenario.listVoters()[0], scenario.startMove()
+		require.True(scenario.t, scenario.runUntil(func() bool {
+			info := scenario.findShard(firstShard).infos[leader.id]
+			return info.Descriptor.Generation == 3 && info.LastIndex > info.AppliedIndex
+		}, time.Minute))
+		scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+			message, err := replica.DecodeMessage(payload)
+			return channel != transport.ChannelReplica || err != nil || message.Shard != firstShard ||
+				to != leader.id && (from == outgoing.id || message.Raft.GetType() != raftpb.MsgPreVote)
+		})
+		scenario.runFor(200 * time.Millisecond)
+		leader.kill(forever)
+		require.True(scenario.t, scenario.runUntil(func() bool { return scenario.findShard(firstShard).descriptor.Generation == 4 }, time.Minute))
+		scenario.runFor(20 * time.Millisecond)
+		scenario.world.SetFilter(nil)
+		scenario.runFor(2 * time.Second)
+		require.True(scenario.t, scenario.findShard(firstShard).infos[scenario.listVoters()[0].id].IsLeader)
+	})
+}
+
 func TestRestartedVoterRejoinsALeaderThatItsDescriptorLacks(t *testing.T) {
 	runScenario(t, addSixthMachine, func(scenario *scenario) {
 		scenario.listVoters()[4].powerOff(forever)
