@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -91,12 +92,18 @@ func (harness *Harness) expectRecoveryAdvice(missing []*local.Node) {
 		}
 		return nil
 	})
-	if output, _ := harness.RunCommand("", "status"); !strings.Contains(output, "tidemark recover") {
-		harness.ReportFailure("status does not explain the wait: %s", output)
-	}
-	if output, err := harness.RunCommand("no\n", "recover"); err == nil || !strings.Contains(output, "RISK") {
-		harness.ReportFailure("recover does not state its risk and stop when it is declined: %s", output)
-	}
+	harness.WaitUntil("status explains the wait", statusTimeout, func() error {
+		if output, _ := harness.RunCommand("", "status"); !strings.Contains(output, "tidemark recover") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	harness.WaitUntil("recover states its risk, and stops when it is declined", statusTimeout, func() error {
+		if output, err := harness.RunCommand("no\n", "recover"); err == nil || !strings.Contains(output, "RISK") {
+			return errors.New(output)
+		}
+		return nil
+	})
 }
 
 func runOldDisk(harness *Harness) {

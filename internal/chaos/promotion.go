@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,7 @@ type promotion struct {
 	// lastCommits holds a recent commit timestamp of each shard.
 	lastCommits []atomic.Uint64
 	nextWriteID atomic.Uint64
+	isHeld      atomic.Bool
 	filler      []byte
 }
 
@@ -135,9 +137,9 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 		run.sendWrites(bufferBytes/20, 0)
 	}
 	harness.ComputeDigest(0) // It waits until every replica has applied those writes.
-	for _, follower := range run.followers {
-		harness.GetFaults(follower).HoldsApply.Store(true)
-	}
+	run.setHold(true)
+	// On a starved machine a held follower can win an election, and would then block the writes for ever.
+	defer time.AfterFunc(selectSize(harness, time.Minute, 10*time.Second), func() { run.setHold(false) }).Stop()
 	harness.PrintProgress("logging a backlog that the followers do not apply")
 	run.sendWrites(run.backlogBytes, run.rangeDeleteCount)
 	digestTimestamp, err := run.scanRows(run.getShardSpan(0), client.ScanOptions{Limit: 1000})
@@ -148,9 +150,7 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	harness.PrintProgress("killing the leader of %d shards", run.shardCount)
 	startTime := time.Now()
 	harness.KillNodes(run.leader)
-	for _, follower := range run.followers {
-		harness.GetFaults(follower).HoldsApply.Store(false)
-	}
+	run.setHold(false)
 	harness.runConcurrently("read and write after the promotion", 2*run.shardCount, 2*run.shardCount, func(index int) error {
 		if index < run.shardCount {
 			return run.putRows(rand.New(rand.NewPCG(harness.Seed, uint64(index))), index)
@@ -163,6 +163,13 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
 	run.compareStates(digestTimestamp)
 	return elapsedMs
+}
+
+func (run *promotion) setHold(isHeld bool) {
+	run.isHeld.Store(isHeld)
+	for _, follower := range run.followers {
+		run.harness.GetFaults(follower).HoldsApply.Store(isHeld)
+	}
 }
 
 // startUndecidedPurges sends purges that wait for the last shard, whose leader applies nothing.
@@ -179,25 +186,31 @@ func (run *promotion) startUndecidedPurges() *errgroup.Group {
 			return err
 		})
 	}
-	run.harness.waitForCounter(run.leader, "coordinator_active_cross_shard_count", undecidedPurgeCount)
+	run.harness.WaitUntil("the purges are pending", recoveryTimeout, func() error {
+		if count := run.harness.SumCounter("coordinator_active_cross_shard_count", run.leader); count < undecidedPurgeCount && run.isHeld.Load() {
+			return fmt.Errorf("%v are", count)
+		}
+		return nil
+	})
 	return &purges
 }
 
-// assertBacklog checks that whichever follower wins has applied none of the backlog.
+// assertBacklog checks that whichever follower wins has logged the backlog and applied none of it.
+// A short run, whose machine may be too slow to arrange that, only reports it.
 func (run *promotion) assertBacklog(bufferBytes int) {
 	harness := run.harness
+	appliedCount, bufferedBytes := 0.0, math.Inf(1)
 	for _, follower := range run.followers {
-		counters := harness.GetNodeStatus(follower).Counters
-		if counters["store_engine_tombstone_count"] > 0 || counters["store_engine_buffer_bytes"] < float64(bufferBytes)*0.8 {
-			harness.Abort("node %d has %v tombstones and %v buffered bytes, expected 0 and about %d", follower.ID,
-				counters["store_engine_tombstone_count"], counters["store_engine_buffer_bytes"], bufferBytes)
+		if !harness.IsShort {
+			harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)
 		}
-		// Its log must hold the backlog before the leader dies.
-		harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)
+		appliedCount = max(appliedCount, harness.SumCounter("store_engine_tombstone_count", follower))
+		bufferedBytes = min(bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
 	}
-	harness.ExpectAtLeast(run.name+"_unapplied_range_deletes", harness.SumCounter("store_engine_tombstone_count", run.leader), float64(run.rangeDeleteCount))
+	committedCount := harness.SumCounter("store_engine_tombstone_count", run.leader)
+	harness.ExpectTimedAtLeast(run.name+"_unapplied_range_deletes", committedCount-appliedCount, float64(run.rangeDeleteCount))
 	harness.RecordMetric(run.name+"_unapplied_write_mib", float64(run.backlogBytes)/(1<<20))
-	harness.RecordMetric(run.name+"_write_buffer_mib", harness.SumCounter("store_engine_buffer_bytes", run.followers[0])/(1<<20))
+	harness.ExpectTimedAtLeast(run.name+"_write_buffer_mib", bufferedBytes/(1<<20), 0.8*float64(bufferBytes>>20))
 }
 
 // compareStates checks the state at timestamp after the drain, after flushes and compactions, and

@@ -167,8 +167,7 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 			for _, scanOptions.ReplicaNodeID = range replicas {
 				for page := (client.Page{Remaining: newTupleSpan(owner.key), HasMore: true}); page.HasMore && hasTime(); {
 					var err error
-					runner.recorder.waitForBacklog(ctx)
-					page, err = runner.scanPage(ctx, owner, page.Remaining, scanOptions)
+					page, err = runner.verifyPage(ctx, owner, page.Remaining, scanOptions)
 					if scanOptions.ReplicaNodeID != 0 && errors.Is(err, client.ErrInvalidArgument) {
 						break // The replica has moved to another node.
 					} else if err != nil {
@@ -183,6 +182,18 @@ func (runner *Runner) VerifyRows(ctx context.Context, options VerifyOptions) (in
 	}
 	err := group.Wait()
 	return int(rowCount.Load()), err
+}
+
+// verifyPage is scanPage for a read that must be checked, so it waits for the checker and repeats a refusal.
+func (runner *Runner) verifyPage(ctx context.Context, owner *tenant, span client.Span, options client.ScanOptions) (client.Page, error) {
+	const maxAttemptCount, retryDelay = 60, time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		runner.recorder.waitForBacklog(ctx)
+		page, err := runner.scanPage(ctx, owner, span, options)
+		if !errors.Is(err, client.ErrOverloaded) || attemptCount == maxAttemptCount || SleepFor(ctx, retryDelay) != nil {
+			return page, err
+		}
+	}
 }
 
 // GetHottestTenant returns the span of the tenant with the most traffic, which is always checked.
