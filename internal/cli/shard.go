@@ -306,7 +306,10 @@ func newShardTransferCommand(app *app) *cobra.Command {
 			if request.ShardId, err = parseID[uint64]("SHARD", arguments[0]); err != nil {
 				return err
 			}
-			if _, err := callFleet(ctx, app, fleet.TransferLeader, request); err != nil {
+			if err := app.pollUntilDone(ctx, func() (string, error) {
+				_, err := callFleet(ctx, app, fleet.TransferLeader, request)
+				return "", err
+			}); err != nil {
 				return err
 			}
 			return app.printShardList(ctx, fleet, func(shard *pb.ShardDescriptor) bool { return shard.Id == request.ShardId })

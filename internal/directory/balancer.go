@@ -17,7 +17,9 @@ import (
 const (
 	// The cluster's mean lags a node's own load by one report, so a split by load waits this many runs.
 	hotRunCount   = 2
-	stuckRunCount = 4
+	stuckRunCount = unevenRunCount
+	// unevenRunCount is how many consecutive runs see a small imbalance before leaderships move.
+	unevenRunCount = 4
 	// A split whose colder half gets less than this share of the requests did not divide the load.
 	minEffectiveSplitShare = 0.05
 	minSplitBackoff        = 2 * time.Second
@@ -42,6 +44,8 @@ type balancer struct {
 	nextSizeSplitTimes map[identity.ShardID]time.Duration
 	// hotRuns and stuckRuns count consecutive runs with each reason to split by load.
 	hotRuns, stuckRuns int
+	// unevenRuns counts the consecutive runs that found a peer for a transfer.
+	unevenRuns int
 	// recentSplits holds the halves of splits by load that are not measured yet. Ascending keys put
 	// all load on the upper half, and shards never merge, so such splits back off.
 	recentSplits      [][2]identity.ShardID
@@ -229,13 +233,17 @@ func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, re
 func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
 	own, mean := balancer.meter.load, balancer.getMeanLoad()
 	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
+	isUrgent := false
 	for _, peer := range balancer.peerLoads {
 		node, load := identity.NodeID(peer.NodeId), convertPeerLoad(peer)
 		if balancer.canReceiveLeaderships(node) && placement.ShouldTransfer(own, load, mean, 0) {
-			peerLoads[node] = load
+			peerLoads[node], isUrgent = load, isUrgent || placement.IsUrgentTransfer(own, load, mean)
 		}
 	}
-	if len(peerLoads) == 0 {
+	if balancer.unevenRuns++; len(peerLoads) == 0 {
+		balancer.unevenRuns = 0
+	}
+	if !isUrgent && balancer.unevenRuns < unevenRunCount {
 		return nil
 	}
 	var leaderships []placement.Leadership

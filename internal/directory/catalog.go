@@ -170,6 +170,14 @@ func (catalog *catalog) getShard(shardID identity.ShardID) *pb.ShardDescriptor {
 	return catalog.records.get(getShardKey(shardID)).GetShard()
 }
 
+// newMissingShardError describes a shard without a record. A split may be about to report it.
+func (catalog *catalog) newMissingShardError(shardID identity.ShardID) *pb.Error {
+	if uint64(shardID) < catalog.getCluster().GetNextShardId() {
+		return newUnavailableError("shard %d is not known to the directory yet, or its split failed", shardID)
+	}
+	return newInvalidError("shard %d does not exist", shardID)
+}
+
 func (catalog *catalog) listNodes() []*directorypb.NodeRecord {
 	nodes := make([]*directorypb.NodeRecord, len(catalog.nodeIDs))
 	for index, node := range catalog.nodeIDs {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const (
 	idlePlanInterval = time.Second
 	// balanceDelay is how long an imbalance lasts before replicas move because of it.
 	balanceDelay = 5 * time.Second
+	// outlierDelay replaces it for a node whose request rate is only slightly outside the thresholds.
+	outlierDelay = time.Minute
 	// orderRepeatDelay is how long an accepted order may go without a new descriptor.
 	orderRepeatDelay = 3 * time.Second
 	pinDuration      = time.Hour
@@ -63,6 +66,8 @@ type mover struct {
 	nextPlanTime time.Duration
 	// balancedTime is when a plan last found nothing to balance.
 	balancedTime time.Duration
+	// outlierTimes holds, for each outlier of the latest plan, since when it has been one.
+	outlierTimes map[identity.NodeID]time.Duration
 }
 
 func newMover(service *service) *mover {
@@ -97,8 +102,9 @@ func (mover *mover) makeTopology() *placement.Topology {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
 		// A node that has lost its copysets does not get another repair delay from a new service.
 		isOverdue := now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay || (len(isMember) > 0 && !isMember[id])
+		outlierTime, isOutlier := mover.outlierTimes[id]
 		nodes[index] = placement.Node{
-			ID: id, Zone: record.Zone, IsLive: summary != nil,
+			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: isOutlier && now-outlierTime >= outlierDelay,
 			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
 			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
 		}
@@ -160,6 +166,11 @@ func (mover *mover) applyPlan(plan placement.Plan, canBalance bool) {
 	now := mover.options.Loop.GetMonotonicTime()
 	mover.isPlanning, mover.nextPlanTime = false, now+idlePlanInterval
 	mover.storeCopysets(plan.Copysets)
+	earlierTimes := mover.outlierTimes
+	mover.outlierTimes = map[identity.NodeID]time.Duration{}
+	for _, node := range plan.Outliers {
+		mover.outlierTimes[node] = cmp.Or(earlierTimes[node], now)
+	}
 	// A search that found nothing is not repeated before balanceDelay.
 	if !plan.NeedsBalancing || (canBalance && len(plan.Moves)+len(mover.moves) == 0) {
 		mover.balancedTime = now
@@ -228,7 +239,7 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 	shardID, from, to := identity.ShardID(request.ShardId), identity.NodeID(request.FromNodeId), identity.NodeID(request.ToNodeId)
 	descriptor := mover.catalog.getShard(shardID)
 	if descriptor == nil {
-		return newInvalidError("shard %d does not exist", shardID)
+		return mover.catalog.newMissingShardError(shardID)
 	}
 	mover.topology = mover.makeTopology()
 	voters := placement.GetVoters(descriptor)
@@ -240,8 +251,10 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 		return newInvalidError("shard %d has no voter on node %d; its voters are on nodes %v", shardID, from, voters)
 	case voters.Contains(to):
 		return newInvalidError("shard %d already has a voter on node %d", shardID, to)
+	case mover.nodes[to] != nil && mover.getSummary(to) == nil:
+		return newUnavailableError("node %d has not reported to the directory", to)
 	case !mover.topology.GetNode(to).CanReceive():
-		return newInvalidError("node %d cannot receive a replica: it is unknown, unreachable, full or being removed", to)
+		return newInvalidError("node %d cannot receive a replica: it is unknown, full or being removed", to)
 	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):
 		return newInvalidError("the move would put too many replicas of shard %d in zone %q", shardID, mover.topology.GetNode(to).Zone)
 	case mover.moves[shardID] != nil:

@@ -155,7 +155,7 @@ func (directory *Directory) TransferLeader(shardID identity.ShardID, node identi
 	directory.Sync(func(*pb.Error) {
 		route := directory.GetRoute(shardID)
 		if route == nil {
-			done(newInvalidError("shard %d does not exist", shardID))
+			done(directory.catalog.newMissingShardError(shardID))
 			return
 		}
 		if !route.Shard.FindReplica(node).IsVoter() {

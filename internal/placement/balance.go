@@ -22,6 +22,8 @@ const (
 // loadVector holds bytes, requests per second and replica count, as fractions of a node's mean.
 type loadVector [3]float64
 
+const requestRateDimension = 1
+
 // minLoadScale replaces a smaller mean, so that differences between nearly idle nodes move nothing.
 var minLoadScale = loadVector{8 << 20, 500, 50}
 

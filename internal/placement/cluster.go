@@ -22,6 +22,9 @@ type Node struct {
 	IsLeaving bool
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
+	// IsLastingOutlier is true if it has been in Plan.Outliers for long. Otherwise its request rate,
+	// which fluctuates, moves replicas only at twice the threshold.
+	IsLastingOutlier bool
 }
 
 // CanReceive reports whether a replica may be added to the node.

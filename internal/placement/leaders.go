@@ -19,6 +19,8 @@ const (
 	lowLeaderLoad  = 0.85
 	// leaderMargin, times the mean, remains between the target's new load and the source's old one.
 	leaderMargin = 0.04
+	// urgentLeaderGap, times the mean, is a difference that is corrected without waiting.
+	urgentLeaderGap = 0.4
 	// maxTransferCount bounds the transfers that one node offers at a time.
 	maxTransferCount = 64
 )
@@ -59,6 +61,11 @@ func ShouldTransfer(source, target, mean LeaderLoad, requestRate float64) bool {
 	margin := max(leaderMargin*mean.GetWeight(), math.Sqrt(source.RequestRate))
 	isUneven := source.GetWeight() > highLeaderLoad*mean.GetWeight() || target.GetWeight() < lowLeaderLoad*mean.GetWeight()
 	return isUneven && target.GetWeight()+requestRate+idleShardWeight+margin < source.GetWeight()
+}
+
+// IsUrgentTransfer reports whether two loads are too far apart to be a fluctuation.
+func IsUrgentTransfer(source, target, mean LeaderLoad) bool {
+	return source.GetWeight()-target.GetWeight() > urgentLeaderGap*mean.GetWeight()
 }
 
 // Leadership is a shard that a node leads and could transfer.

@@ -42,7 +42,7 @@ func newModelCluster(t testing.TB, nodeCount, zoneCount int) *modelCluster {
 func (cluster *modelCluster) addNodes(nodeCount, zoneCount int) {
 	for range nodeCount {
 		index := len(cluster.nodes)
-		cluster.nodes = append(cluster.nodes, Node{ID: identity.NodeID(index + 1), Zone: fmt.Sprint("zone-", index%zoneCount), IsLive: true})
+		cluster.nodes = append(cluster.nodes, Node{ID: identity.NodeID(index + 1), Zone: fmt.Sprint("zone-", index%zoneCount), IsLive: true, IsLastingOutlier: true})
 	}
 }
 

@@ -49,6 +49,8 @@ type Plan struct {
 	Splits []Split
 	// NeedsBalancing is true if there would be more moves with CanBalance, or might be.
 	NeedsBalancing bool
+	// Outliers are the nodes whose load is outside the thresholds.
+	Outliers []identity.NodeID
 	// The progress of Input.PreSplit. It is complete when both are zero.
 	RemainingKeyCount, MovingShardCount int
 }
@@ -97,7 +99,12 @@ func MakePlan(input Input) Plan {
 			}
 		}
 	}
-	if outliers := planner.findOutliers(); len(outliers) > 0 {
+	planner.plan.Outliers = planner.findOutliers()
+	outliers := slices.DeleteFunc(slices.Clone(planner.plan.Outliers), func(node identity.NodeID) bool {
+		deviation := planner.getDeviation(node)
+		return deviation.dimension == requestRateDimension && deviation.ratio < 2 && !planner.GetNode(node).IsLastingOutlier
+	})
+	if len(outliers) > 0 {
 		planner.plan.NeedsBalancing = true
 		if input.CanBalance {
 			planner.balanceNodes(outliers)

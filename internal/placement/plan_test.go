@@ -208,3 +208,24 @@ func BenchmarkMakePlan(b *testing.B) {
 		})
 	}
 }
+
+func TestBriefSmallDeviationMovesNothing(t *testing.T) {
+	cluster := newModelCluster(t, 30, 3)
+	cluster.runPreSplit(3000)
+	for index := range cluster.nodes {
+		cluster.nodes[index].IsLastingOutlier = false
+	}
+	for index := range cluster.shards {
+		if shard := &cluster.shards[index]; shard.Descriptor.FindReplica(7) != nil {
+			shard.RequestRate = 117
+		} else {
+			shard.RequestRate = 100
+		}
+	}
+	plan, hasChanged := cluster.runRound()
+	require.Contains(t, plan.Outliers, identity.NodeID(7))
+	require.False(t, hasChanged)
+	cluster.nodes[6].IsLastingOutlier = true
+	_, hasChanged = cluster.runRound()
+	require.True(t, hasChanged)
+}

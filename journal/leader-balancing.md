@@ -1,0 +1,28 @@
+# Splits and leadership transfers
+
+## Problem
+
+A new cluster has one shard, and must use all nodes within seconds. But each busy shard adds a log entry
+to every batch, and shards never merge, so a fixed request rate per shard is wrong for all but one load.
+
+## Choice
+
+Thresholds are relative to the mean node, and a shard splits only when transfers cannot balance. Five
+nodes settle on 11 to 13 shards, and 30 nodes on 68 to 78.
+
+Nodes decide from figures that are a second old, so several would pick the same idle peer. A transfer is
+therefore an offer, which the peer accepts against its own current load.
+
+## What failed
+
+- A stuck node split its busiest shard, above 1.15 times the mean. The halves were often too large for any
+  peer, and `grow` failed with a leader load of 1.2503 against a limit of 1.25. Splitting the least busy
+  divisible shard, above 1.12, with the margin a maximum and no longer a sum, gave 1.14 and 1.12. The
+  changes were not measured apart.
+- The median of the requests' first keys can lie between a channel's message rows and its index rows,
+  which makes every write of that channel a two-phase commit. Samples now hold each request's lowest and
+  highest key. Splits for the balance of bytes had the same defect, found only on 120 machines.
+- Overloaded nodes missed heartbeats, lost their leaderships, looked idle and were given them back. A node
+  now gets none for 10 seconds after any change of its liveness.
+- Ascending keys put all load on the upper half of every split. Such splits back off; a minute of them
+  leaves at most 8 shards.
