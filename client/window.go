@@ -9,6 +9,9 @@ const (
 	// maxQueueDelay is the wait for the window above which new calls are refused. It bounds the time
 	// that a backlog takes to drain after an overload.
 	maxQueueDelay = time.Second
+	// maxBacklogTime is how long a backlog may last before that limit applies. The backlog of a
+	// short outage drains without a refusal.
+	maxBacklogTime = 10 * time.Second
 )
 
 // sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
@@ -22,6 +25,8 @@ type sendWindow struct {
 	reduction int
 	// reducedTag is the first tag sent after the last reduction. Refusals below it belong to the same overload.
 	reducedTag uint64
+	// backlogStartTime is when a call was last added to at most a full window of unsent calls.
+	backlogStartTime time.Duration
 }
 
 func (window *sendWindow) getSize() int { return maxWindowSize - window.reduction/responsesPerIncrease }
@@ -40,11 +45,13 @@ func (window *sendWindow) recordResponse(tag, unsentTag uint64, isOverloaded boo
 	}
 }
 
-// isCongested reports whether more than a full window of calls is unsent, the oldest for over maxQueueDelay.
+// isCongested is called before each call is added. It reports whether more than a full window of
+// calls has been unsent for maxBacklogTime, and the oldest of them for maxQueueDelay.
 func (pending *pendingCalls) isCongested(now time.Duration) bool {
 	if pending.getEndTag()-pending.unsentTag <= maxWindowSize {
+		pending.window.backlogStartTime = now
 		return false
 	}
 	oldest := pending.findCall(pending.unsentTag)
-	return oldest != nil && now-oldest.attemptTime > maxQueueDelay
+	return oldest != nil && now-oldest.attemptTime > maxQueueDelay && now-pending.window.backlogStartTime > maxBacklogTime
 }

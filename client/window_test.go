@@ -34,8 +34,8 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 		return count
 	}
 	require.Equal(t, maxWindowSize, countSendable())
-	require.False(t, pending.isCongested(maxQueueDelay))
-	require.True(t, pending.isCongested(2*maxQueueDelay))
+	require.False(t, pending.isCongested(maxBacklogTime))
+	require.True(t, pending.isCongested(maxBacklogTime+1))
 	pending.removeCall(9)
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 

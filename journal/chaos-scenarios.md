@@ -43,6 +43,9 @@ Refusing a request costs a node nearly as much as reading it, so retries of a la
 work. A window on unanswered calls would let one stalled shard block a node's others; a window from the
 highest answered tag does not. The backlog then still took too long to drain, hence the bound on its age.
 
+That bound then failed `kill-all` on a busy machine: the backlog of a 2 s outage took over a second to drain, and
+17,440 calls were refused. It now applies only once a backlog has lasted 10 s.
+
 The fourth row is not fully explained. Its peak was measured before the first flush, and throughput fell by
 a third or more once flushes ran; its nodes, with 0.6 cores each, also declared each other down 96 times. The
 scenario now uses write buffers small enough to flush while the peak is measured.
@@ -54,3 +57,15 @@ five runs. In the one that was watched, a returning 64 MiB node installed 14 sna
 about half as fast as the others, so the leader's log reached its cap of 96 MiB each time. Nothing slows a
 majority down for a follower, so a follower that is slower than the load never catches up. No answer was
 wrong. The short form, which had two of the five, passed once its calls in flight were bounded.
+
+## Open misses
+
+All timed runs shared a busy machine, so each figure varies. The causes below come from reading the code.
+
+| Miss | All runs | Likely cause |
+|---|---|---|
+| A leader that cannot receive | 852 and 893 ms | Its heartbeats keep arriving, so followers adopt it again and refuse votes until it steps down. Dropping the heartbeats of a node that is not live should end that |
+| Ten times the promotion backlog | 13 and 15 times as long | The small backlog fits the entry cache and needs no flush; the large one does neither |
+| A killed node returns | Worst round 251 and 582 ms after the smaller Raft window, 614 ms before | Its replay competes for the same cores. Not profiled again |
+| Latency 5 s after an overload | 52, 147 and 1,012 ms | The nodes' own queues are bounded in bytes, not in time |
+| Read p99 with a slow follower | 0.93 and 1.8 times | Not examined |
