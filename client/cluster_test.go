@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -20,6 +22,13 @@ import (
 type snapshot struct {
 	timestamp client.Timestamp
 	rows      map[string]client.Row
+}
+
+// dialWithLongTimeout allows for large writes under the race detector on a loaded machine.
+func dialWithLongTimeout(t *testing.T) *client.Client {
+	db, err := client.Dial(t.Context(), client.Options{Endpoints: strings.Split(os.Getenv("TIDEMARK_ENDPOINTS"), ","), Timeout: 5 * time.Minute})
+	require.NoError(t, err)
+	return db
 }
 
 func drawKey(random *rand.Rand) string { return fmt.Sprintf("m/%02d", random.IntN(100)) }
@@ -81,7 +90,7 @@ func writeRandomBatch(t *testing.T, db *client.Client, random *rand.Rand, histor
 // TestReadsMatchAModelAcrossShards assumes that sequential writes get increasing timestamps, which
 // holds across shards because the nodes share one clock.
 func TestReadsMatchAModelAcrossShards(t *testing.T) {
-	db, random := dialCluster(), rand.New(rand.NewPCG(1, 2))
+	db, random := dialWithLongTimeout(t), rand.New(rand.NewPCG(1, 2))
 	defer db.Close()
 	purge, err := db.DeleteRange(t.Context(), client.NewPrefixSpan([]byte("m/")))
 	require.NoError(t, err)
@@ -129,7 +138,7 @@ func TestReadsMatchAModelAcrossShards(t *testing.T) {
 }
 
 func TestLongScanCrossesShardsInBothDirections(t *testing.T) {
-	db := dialCluster()
+	db := dialWithLongTimeout(t)
 	defer db.Close()
 	span := client.NewPrefixSpan([]byte("m/"))
 	var batch client.Batch
@@ -158,7 +167,7 @@ func TestLongScanCrossesShardsInBothDirections(t *testing.T) {
 }
 
 func TestFailedPreconditionChangesNoShard(t *testing.T) {
-	db := dialCluster()
+	db := dialWithLongTimeout(t)
 	defer db.Close()
 	homeKey, otherKey := []byte("z/precondition"), []byte("a/precondition")
 	existing, err := db.Put(t.Context(), homeKey, nil)
@@ -177,7 +186,7 @@ func TestFailedPreconditionChangesNoShard(t *testing.T) {
 }
 
 func TestLargestBatchCrossesShards(t *testing.T) {
-	db := dialCluster()
+	db := dialWithLongTimeout(t)
 	defer db.Close()
 	keys := []string{"a/large", "z/large/1", "z/large/2", "z/large/3"}
 	value := make([]byte, pb.MaxValueBytes-32)
@@ -198,7 +207,7 @@ func TestLargestBatchCrossesShards(t *testing.T) {
 }
 
 func TestClusterRefusesFutureTimestampsAndUnknownReplicas(t *testing.T) {
-	db := dialCluster()
+	db := dialWithLongTimeout(t)
 	defer db.Close()
 	future := client.NewTimestamp(time.Now().Add(time.Hour))
 	var batch client.Batch

@@ -32,7 +32,7 @@ const (
 	maxRouteChecks = 256
 	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
 	// It exceeds the time for which a node retries a forwarded request.
-	silenceTimeout = 30 * time.Second
+	silenceTimeout = 15 * time.Second
 	pollTimeout    = 250 * time.Millisecond
 	// Of the calls that failed under one route, probeCount are retried per sweepInterval, and
 	// retriesPerRecovery more for each that succeeds. The backlog of an outage thus waits in the

@@ -70,6 +70,13 @@ detect anyway. The `outage` scenario, one run of each on 6 cores:
 | Before | 9.8 s | 0.39 | 4.2 | 75,920 |
 | After | 3.4 s | below 0.01 | 1.06 | 8,275 |
 
+## Retries that starved reads
+
+While 25 shards had no quorum, a read on a healthy shard failed for two minutes. The likely cause, which a
+simulated test reproduces: a purge over both shards is prepared on the healthy one, waits 3 s for the
+other, aborts and is retried at once, so some prepared write always covers the key. After one such timeout
+the home's node now aborts at once every write that needs that shard, until a probe finds a leader there.
+
 ## Long scans
 
 Pages that straddled a shard boundary passed through a coordinator, and their rows crossed the peer

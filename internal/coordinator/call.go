@@ -155,7 +155,10 @@ func (call *shardCall) makeAttempt() {
 	if call.job.coordinator.options.Liveness.IsWatched(node) {
 		timeout = watchedTimeout
 	}
-	call.job.send(node, segment.Route, request, timeout<<call.doublingCount+call.job.transferTime, call.handleResponse)
+	if timeout <<= call.doublingCount; call.job.timeout != 0 {
+		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), attemptTimeout))
+	}
+	call.job.send(node, segment.Route, request, timeout+call.job.transferTime, call.handleResponse)
 }
 
 func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {

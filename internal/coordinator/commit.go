@@ -31,6 +31,7 @@ type commit struct {
 	job *job
 	// refusal is why a participant refused its part for good, or nil.
 	refusal    *pb.Error
+	isAborted  bool
 	responders []Responder
 	// result is set once the outcome may be reported.
 	result *pb.Response
@@ -71,13 +72,28 @@ func (commit *commit) proposeOnParticipants(job *job, homeSpan keyspan.Span, bui
 	buildRequest := func(segment routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{Command: buildCommand(segment.Span)}
 	}
+	coordinator := commit.led.coordinator
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
-		job.newKeyCall(key, buildRequest, done).start()
+		// An abort skips an unavailable participant, which asks for the decision when it returns.
+		if segment := job.getRoutes().FindSegment(key); commit.isAborted && coordinator.isUnavailable[segment.Route.GetShard().GetShardID()] {
+			done(&coordinatorpb.ShardResponse{CoveredEnd: segment.Span.End})
+			return
+		}
+		job.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
+			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+				coordinator.markUnavailable(key)
+			}
+			done(response)
+		}).start()
 	}
 	job.visitShards(commit.keys, listKeysOutside(homeSpan), visit, done)
 }
 
 func (commit *commit) prepare(homeSpan keyspan.Span) {
+	if failure := commit.led.coordinator.findUnavailable(commit.keys, commit.led.state.Descriptor); failure != nil {
+		commit.decide(0, failure)
+		return
+	}
 	homeKey := commit.request.GetHomeKey()
 	buildCommand := func(span keyspan.Span) *shardpb.Command {
 		prepare := &shardpb.Prepare{Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End}
@@ -130,6 +146,7 @@ func (commit *commit) resolve(pending *shard.PendingWrite, homeSpan keyspan.Span
 		return
 	}
 	coordinator.stats.AbortCount++
+	commit.isAborted = true
 	// An abort waits for no participant: one that misses it finds no pending record when it asks.
 	abortJob := &job{coordinator: coordinator, timeout: prepareTimeout}
 	commit.proposeOnParticipants(abortJob, homeSpan, buildCommand, func(hlc.Timestamp, *pb.Error) {})

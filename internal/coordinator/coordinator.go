@@ -73,16 +73,19 @@ type Coordinator struct {
 	// callCounts holds the unanswered attempts by node, and backoffCount the retries that wait.
 	callCounts   map[identity.NodeID]int
 	backoffCount int
-	stats        Stats
+	// isUnavailable holds the shards of markUnavailable.
+	isUnavailable map[identity.ShardID]bool
+	stats         Stats
 }
 
 // New returns a coordinator, which serves its peers and observes options.Store from then on.
 func New(options Options) *Coordinator {
 	coordinator := &Coordinator{
-		options:    options,
-		clientID:   max(options.Random.Uint64(), 1),
-		ledShards:  map[identity.ShardID]*ledShard{},
-		callCounts: map[identity.NodeID]int{},
+		options:       options,
+		clientID:      max(options.Random.Uint64(), 1),
+		ledShards:     map[identity.ShardID]*ledShard{},
+		callCounts:    map[identity.NodeID]int{},
+		isUnavailable: map[identity.ShardID]bool{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	announceMethod.Handle(options.Endpoint, coordinator.handleAnnouncement)

@@ -12,8 +12,10 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // interruptionCount moments are spread over the duration of an undisturbed commit.
@@ -176,4 +178,25 @@ func TestLargeWriteOutlastsTheUsualTimeouts(t *testing.T) {
 	for _, each := range cluster.nodes {
 		require.Zero(t, each.Coordinator.GetStats().AbortCount)
 	}
+}
+
+func TestRetriesForAnUnavailableParticipantDoNotBlockReads(t *testing.T) {
+	cluster := startCluster(t, 1, "g")
+	home, _ := cluster.findLeader("a")
+	_, participantID := cluster.findLeader("h")
+	cluster.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+		message, err := replica.DecodeMessage(payload)
+		return channel != transport.ChannelReplica || err != nil || message.Shard != participantID
+	})
+	waitForWrite := cluster.startRequest(home, newPuts("a", "h"))
+	cluster.waitUntil(func() bool { return home.Coordinator.GetStats().AbortCount > 0 })
+	for range 10 {
+		cluster.world.RunFor(70 * time.Millisecond)
+		startTime := cluster.world.GetMonotonicTime()
+		require.Nil(t, cluster.requireSuccess(home, &pb.Request{Get: &pb.GetRequest{Key: []byte("a")}}).Get.Row)
+		require.Less(t, cluster.world.GetMonotonicTime()-startTime, 50*time.Millisecond, "simulated time")
+	}
+	cluster.world.SetFilter(nil)
+	commit := waitForWrite().Write.GetCommitTimestamp()
+	require.Equal(t, map[string]uint64{"a": commit, "h": commit}, cluster.scanTimestamps(home))
 }

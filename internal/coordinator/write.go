@@ -1,11 +1,16 @@
 package coordinator
 
 import (
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/routing"
 )
+
+// abortBackoff separates the attempts of a write that aborts at once, because a participant is unavailable.
+const abortBackoff = 50 * time.Millisecond
 
 // forwardWrite fixes the cutoff if the write has none, and sends it to the leader of its home shard.
 func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
@@ -45,7 +50,7 @@ func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Resp
 				remaining := *job
 				remaining.timeout -= job.getTime() - startTime
 				remaining.timeout = max(remaining.timeout, 1)
-				remaining.sendWrite(original, cutoff, respond)
+				coordinator.scheduleRetry(abortBackoff, func() { remaining.sendWrite(original, cutoff, respond) })
 				return
 			}
 		}
