@@ -8,13 +8,17 @@ parts, both by a model that wrote none of the engine: reading the code, and a se
 
 ## What reading found
 
-The auditor's runs found no violation. All three bugs came from reading, and each lay between two components.
+The auditor's runs found no violation, among them one with 168,701 writes in 8 minutes of faults, and one of a build
+with the race detector. All three bugs came from reading, and each lay between two components.
 
 | Bug | Why no test saw it | Fix |
 |---|---|---|
 | One old disk lost an acknowledged write. A data directory is copied to another machine and runs there. The copy left behind matches the first machine's witness, so it started as intact and completed a majority. | The simulation has one witness per node. The case was known, and had only a note in the format's page. | Probes carry the log's lineage and its predecessor. A peer that has seen another successor says so. |
 | Import restored purged rows. A receipt is published after the acknowledgement, and a failure of the home shard's leader delays it by an election. | The tests waited for the receipt before each import. | The first listing waits until no shard holds an earlier unpublished receipt. |
 | The Go client reported the rerun of an expired named batch as not applied, although the first run may have been. | Only the server's error code was tested. | `REQUEST_EXPIRED` matches `ErrOutcomeUnknown`. |
+
+Reading missed a fourth, which was found and fixed meanwhile: a recovery vote request that arrived after its
+election let a rolled-back replica skip its rejoin.
 
 ### Options for the witness
 
@@ -45,3 +49,4 @@ now has a loopback address of its own, and binds each port before it starts a no
 | `TestLogOutlastsASlowSnapshot` slows the receiver instead of the sender | As strict: it fails without the fix that it guards. |
 | The simulation does not search the log for values that a late retry may have logged | Weaker than the promise. It is a known limit in `docs/audit.md`. |
 | `overlap` takes 2,000 samples instead of 5,000 | The limit is unchanged. |
+| The short forms of `promotion` and the disk scenarios only report their backlog, and keep 4 calls in flight; `status` is polled for its explanation | The full forms are as strict. The short forms, which `go test` runs, are weaker: `promotion` can pass without a backlog. |
