@@ -52,3 +52,9 @@ Now:
 - A checker that dies is a violation, and a failover round must serve 90% of the offered rows.
 
 At 150,000 rows/s no second then fell below 146,000 rows/s after the first.
+
+A 5 s run with 15% of the traffic in one channel still took 110 to 150 s to check. Shedding the short pages
+that follow a purge changed little, so the hidden keys were the wrong suspect. The model ran a second ahead of
+the reads, so each read of the newest 50 messages visited the 10,000 that came after it. Above the checked
+rate, a read is now compared only with writes sent up to 10 ms after it. The check after that run then took 34 s, with
+reads that the overloaded cluster had delayed by seconds.

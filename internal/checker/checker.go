@@ -23,6 +23,9 @@ const (
 type Options struct {
 	// RecordsLateWrites fills Report.LateWriteWindows.
 	RecordsLateWrites bool
+	// LookAhead, if positive, compares a read only with the writes sent up to that long after its end.
+	// Otherwise a read of a channel's newest rows visits every later row that has been added.
+	LookAhead time.Duration
 }
 
 // Checker checks a history while it is recorded. It is deterministic, and not safe for concurrent use.
@@ -75,24 +78,35 @@ func (checker *Checker) AddRead(read *Read) {
 // before completeTime must have been added.
 func (checker *Checker) Advance(completeTime time.Duration) {
 	checker.advancedTime = max(checker.advancedTime, completeTime)
-	slices.SortStableFunc(checker.queuedWrites, func(left, right *Write) int { return cmp.Compare(left.EndTime, right.EndTime) })
-	for _, write := range checker.queuedWrites {
-		checker.applyWrite(write)
+	slices.SortStableFunc(checker.queuedWrites, func(left, right *Write) int { return cmp.Compare(left.StartTime, right.StartTime) })
+	if checker.options.LookAhead == 0 {
+		checker.applyWrites(infiniteTime)
 	}
-	checker.queuedWrites = nil
-
 	reads := checker.queuedReads
+	checker.queuedReads = nil // Applying a write can queue the read of its precondition.
 	slices.SortStableFunc(reads, func(left, right *Read) int { return cmp.Compare(left.EndTime, right.EndTime) })
-	readyCount := sort.Search(len(reads), func(index int) bool { return reads[index].EndTime >= completeTime })
+	readyCount := sort.Search(len(reads), func(index int) bool { return reads[index].EndTime >= completeTime && completeTime != infiniteTime })
 	for _, read := range reads[:readyCount] {
+		checker.applyWrites(read.EndTime + checker.options.LookAhead)
 		checker.checkRead(read)
 	}
-	checker.queuedReads = slices.Delete(reads, 0, readyCount)
+	checker.applyWrites(completeTime)
+	checker.queuedReads = append(slices.Delete(reads, 0, readyCount), checker.queuedReads...)
+}
+
+// applyWrites applies the queued writes, which are sorted, that started at or before startTime.
+func (checker *Checker) applyWrites(startTime time.Duration) {
+	for len(checker.queuedWrites) > 0 && checker.queuedWrites[0].StartTime <= startTime {
+		checker.applyWrite(checker.queuedWrites[0])
+		checker.queuedWrites[0], checker.queuedWrites = nil, checker.queuedWrites[1:]
+	}
 }
 
 // Finish checks every remaining operation and returns the final report.
 func (checker *Checker) Finish() Report {
-	checker.Advance(infiniteTime)
+	for len(checker.queuedWrites)+len(checker.queuedReads) > 0 {
+		checker.Advance(infiniteTime)
+	}
 	for _, deletion := range checker.rangeDeletes {
 		checker.recordLateWriteWindow(deletion)
 	}
@@ -138,6 +152,12 @@ func (checker *Checker) Prune(timestamp uint64, isRetained func(key string) bool
 	checker.Advance(checker.advancedTime)
 	checker.prunedTimestamp = max(checker.prunedTimestamp, timestamp)
 	checker.queuedReads = slices.DeleteFunc(checker.queuedReads, func(read *Read) bool { return !isRetained(read.Span.Start) })
+	for index, write := range checker.queuedWrites {
+		if write.Precondition != nil && !isRetained(write.Precondition.Key) {
+			unconditional := *write
+			unconditional.Precondition, checker.queuedWrites[index] = nil, &unconditional
+		}
+	}
 	// Every operation that is still to be checked starts at or after oldestStartTime.
 	oldestStartTime := checker.advancedTime
 	for _, read := range checker.queuedReads {

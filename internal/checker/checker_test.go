@@ -179,7 +179,7 @@ func generateHistory(seed uint64, injected bug) History {
 // checkIncrementally adds each operation when it ends, and prunes as early as the interface allows.
 func checkIncrementally(history History) Report {
 	const step, maxCallTime, retainedCommitCount = 50, 50, 20
-	checker := New(Options{})
+	checker := New(Options{LookAhead: 1})
 	var highestCommit uint64
 	for now := time.Duration(0); now < 7000; now += step {
 		for index := range history.Writes {

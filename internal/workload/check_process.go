@@ -16,7 +16,7 @@ import (
 
 // checkRequest is one batch of records.
 type checkRequest struct {
-	RecordsLateWrites bool
+	Options checker.Options
 	// If IsTenantChecked is not empty, the model is first pruned to those tenants and to PruneTimestamp.
 	IsTenantChecked []bool
 	PruneTimestamp  uint64
@@ -60,7 +60,7 @@ func ServeChecker(input io.Reader, output io.Writer) error {
 			return fmt.Errorf("read a batch of records: %w", err)
 		}
 		if model == nil {
-			model = checker.New(checker.Options{RecordsLateWrites: request.RecordsLateWrites})
+			model = checker.New(request.Options)
 		}
 		if len(request.IsTenantChecked) > 0 {
 			isTenantChecked = request.IsTenantChecked

@@ -202,7 +202,7 @@ func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan
 	var response checkResponse
 	var busyTime, pruneTime, pruneDuration time.Duration
 	for isFirst := true; !request.IsLast; isFirst = false {
-		request = checkRequest{Records: request.Records[:0], RecordsLateWrites: recorder.config.RecordsLateWrites}
+		request = checkRequest{Records: request.Records[:0], Options: recorder.getCheckerOptions()}
 		select {
 		case <-stop:
 			request.IsLast = true
@@ -224,6 +224,16 @@ func (recorder *recorder) feedChecker(connection *checkerConnection, stop <-chan
 		}
 		recorder.publishResponse(response)
 	}
+}
+
+// getCheckerOptions shortens the look-ahead if a channel can receive many rows within it.
+func (recorder *recorder) getCheckerOptions() checker.Options {
+	config := recorder.config
+	options := checker.Options{RecordsLateWrites: config.RecordsLateWrites, LookAhead: checkDelay}
+	if config.Rate == 0 || config.Rate > config.MaxCheckedRate || config.HotChannelShare > 0 {
+		options.LookAhead = 10 * time.Millisecond
+	}
+	return options
 }
 
 // updateSample reports whether the model is due to be pruned, elapsed after the last time. If so,
