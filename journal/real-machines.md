@@ -9,6 +9,7 @@ The current figures are in `docs/performance-fleet.md`. These are the attempts b
 | 30 servers at 8,000, 30,000 and 60,000 rows/s | Write p50 9, 19 and 26 ms. At the lowest rate a node used 0.4 cores for 1,800 wake-ups per second. | The cycle interval stretches when wake-ups are late. |
 | 120 servers, first attempt | Six nodes stalled, and 41,000 calls timed out. | [Bounded cross-shard writes](reads-and-prepared-writes.md). |
 | 5 servers, power loss, three return, `recover` | Recovery worked, then the 130,000 waiting calls arrived through forwarding. Each was retried about ten times; nodes executed 1.7 million reads for 100,000 answers, and goodput stayed near 300 rows/s until the load ended. | The client keeps its backlog, and the coordinator's queues are small ([client](client.md)). The same run then drained in about 6 s. |
+| 980 servers, 470,000 rows/s | 20 generators were too few: each tunnel carried packets for about 900 servers, and four machines never recovered. The rehearsals had at most 120 peers per generator. | Repeated at a quarter of the load. A rerun needs about 100 generators. My script for the per-phase figures had a parsing error, so only whole-run figures were kept. |
 
 Neither collapse appeared in the simulation, where work takes no time, or on loopback, where nodes had
 spare cores.
