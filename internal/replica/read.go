@@ -257,6 +257,11 @@ func (read *read) execute() *pb.Response {
 	var response *pb.Response
 	var err error
 	replica := read.replica
+	// A latest read may use any later final state. At its old timestamp, a scan of the newest rows would
+	// step over all that were written while it was queued, which lengthens the queue further.
+	if state := replica.machine.GetState(); read.index != 0 && state.FindBlockingWrite(read.span, state.HighestTimestamp) == nil {
+		read.timestamp = max(read.timestamp, state.HighestTimestamp)
+	}
 	if get := read.request.Get; get != nil {
 		response, err = replica.machine.Get(get.Key, read.timestamp)
 	} else {
