@@ -69,3 +69,10 @@ All timed runs shared a busy machine, so each figure varies. The causes below co
 | A killed node returns | Worst round 251 and 582 ms after the smaller Raft window, 614 ms before | Its replay competes for the same cores. Not profiled again |
 | Latency 5 s after an overload | 52, 147 and 1,012 ms | The nodes' own queues are bounded in bytes, not in time |
 | Read p99 with a slow follower | 0.93 and 1.8 times | Not examined |
+
+## Reads of a hot channel slowed each other down
+
+With 15% of 140,000 rows/s in one channel, throughput fell to about 1,000 rows/s within seven seconds, and
+both runs averaged under 7,000. A latest read took its timestamp before it queued for a worker, so its reverse
+scan stepped over every message written meanwhile, 10,000 per second of delay, which lengthened the queue.
+It now takes the newest final timestamp when it runs. One run then held 139,000 rows/s with a read p99 of 102 ms.

@@ -56,5 +56,5 @@ At 150,000 rows/s no second then fell below 146,000 rows/s after the first.
 A 5 s run with 15% of the traffic in one channel still took 110 to 150 s to check. Shedding the short pages
 that follow a purge changed little, so the hidden keys were the wrong suspect. The model ran a second ahead of
 the reads, so each read of the newest 50 messages visited the 10,000 that came after it. Above the checked
-rate, a read is now compared only with writes sent up to 10 ms after it. The check after that run then took 34 s, with
-reads that the overloaded cluster had delayed by seconds.
+rate, a read is now compared only with writes sent up to 10 ms after it. Once the servers' own form of
+that problem was fixed too (chaos-scenarios.md), the whole run took 16 s.

@@ -212,6 +212,9 @@ func (harness *Harness) RestoreCluster() {
 	harness.reportUnexpectedExits()
 	var downNodes []*local.Node
 	for _, node := range harness.ListOtherNodes() {
+		if harness.GetFaults(node).FailsSync.Load() {
+			harness.KillNodes(node) // It may have seen the error, and be about to exit.
+		}
 		harness.GetFaults(node).Clear()
 		harness.RequireNoError(node.SendSignal(syscall.SIGCONT), "resume a node")
 		if harness.isDown(node) || node.GetExitError() != nil {
