@@ -140,6 +140,8 @@ func (run *overlap) sendTombstones(count int) (historicalTimestamp client.Timest
 			shard.isHidden[timestamp] = isHidden
 		}
 	}
+	// The node may have become a follower, which applies an entry after its acknowledgement.
+	run.waitForCounter(run.Cluster.Nodes[0], "store_engine_tombstone_count", float64(count*len(shards)))
 	run.ExpectAtLeast("tombstone_count", run.SumCounter("store_engine_tombstone_count", run.Cluster.Nodes[0]), float64(count*len(shards)))
 	return historicalTimestamp
 }
