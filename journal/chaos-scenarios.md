@@ -76,3 +76,37 @@ With 15% of 140,000 rows/s in one channel, throughput fell to about 1,000 rows/s
 both runs averaged under 7,000. A latest read took its timestamp before it queued for a worker, so its reverse
 scan stepped over every message written meanwhile, 10,000 per second of delay, which lengthened the queue.
 It now takes the newest final timestamp when it runs. One run then held 139,000 rows/s with a read p99 of 102 ms.
+
+## Earlier results, on a busy machine
+
+No run of the unmodified code has reported a violation. Several limits on time are missed.
+
+These are the latest run of each scenario, with seed 1 unless stated, on a 32-core AMD EPYC virtual machine
+that other tests kept busy. The timed scenarios ran on 16 of its cores at high priority, generator included,
+and shared the disk. Peak was 150,000 to 183,000 rows/s, and the longest write without any fault was already
+170 to 360 ms. They have not been measured on an idle machine.
+
+| Scenario | Measured | Limit holds |
+|---|---|---|
+| `kill-all` | Healthy 1.0 to 1.3 s after the restart | Yes |
+| `random`, seeds 1 to 10 | About 70 faults per run; 21,000 writes of unknown outcome with seed 10 | Yes |
+| `checkpoint`, seed 2 | 107 crashes in file operations; 19 of 36 purges interrupted | Yes; it times out if the nodes are starved of CPU |
+| `old-disk` | 0.8 s to resume after an intact restart with two nodes dead | Yes |
+| `empty-disk` | Two nodes rebuilt in 7 s | Yes |
+| `corrupt-table`, `corrupt-log`, `failed-fsync` | No failed call | Yes |
+| `full-disk` | Space returned 8 s after the purge | Yes |
+| `slow-disks` | Election in 14 s; 25 s after a reboot of all nodes | Yes |
+| `promotion` | 1.4 s in one shard; 1.1 s in 75 | Yes |
+| | 15 times the 90 ms of a tenth of the backlog | **No** |
+| `overlap` | Worst ratio 1.06 at p50 and 1.10 at p99, to a p50 of 1.1 to 1.7 ms; first page after the purge in 1.4 to 2.8 ms | Yes |
+| `leader-kill` | Longest write 100, 163 and 131 ms | Yes |
+| | When the node returned: 218, 582 and 276 ms | **No** |
+| `leader-pause` | 618, 635 and 639 ms | Yes |
+| `stalled-disk` | 705, 741 and 721 ms | Yes |
+| `leader-partition` | 545 ms both ways, 614 ms unable to send, 893 ms unable to receive | **No** |
+| `two-nodes` | 975 ms both paused, 218 ms both killed (1,294 ms when they returned), 676 ms one killed and one cut off | **No** |
+| `slow-follower` | Write p99 0.86 and read p99 1.8 times normal; 0.6 and 1.05 times during a rebuild | **No** |
+| `overload` | 86% of peak served, in 500 of 512 MiB, with only retryable errors | Yes |
+| | Write p99 1.0 s, from 5 to 8 s afterwards | **No** |
+| `steady` | No election in 1 minute at 167,000 rows/s; 30 minutes were not run | Yes |
+| `rolling-restart` | Longest write 68 ms and 175 ms in two runs; 153 and 108 ms undisturbed | **No** |
