@@ -68,7 +68,7 @@ func (test *crashTest) appendEntries(key GroupKey, group *Group) {
 		entries = append(entries, makeEntry(nextIndex+offset, model.state.Term, data))
 		model.entries = append(model.entries, modelEntry{model.state.Term, data})
 	}
-	model.state.Vote = uint64(test.nextTag)
+	model.state.Vote, model.state.RejoinTimestamp = uint64(test.nextTag), test.nextTag%3
 	group.Append(entries, model.state, test.nextTag)
 	test.addVersion(func(version map[GroupKey]modelGroup) { version[key] = model })
 }

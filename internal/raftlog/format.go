@@ -141,7 +141,8 @@ func containsLaterBatch(data []byte, salt, sequence uint64) bool {
 const (
 	flagVerified = 1 << iota
 	flagRemoved
-	knownFlags = flagVerified | flagRemoved
+	flagHasRejoinTimestamp
+	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp
 )
 
 // Record sets a group's hard state and replaces its entries after PreviousIndex. If the group has
@@ -173,13 +174,19 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	if record.IsRemoval {
 		flags |= flagRemoved
 	}
+	if record.State.RejoinTimestamp != 0 {
+		flags |= flagHasRejoinTimestamp
+	}
 	for _, field := range [...]uint64{
 		flags, uint64(record.Key.ShardID), uint64(record.Key.ReplicaID), record.State.Term, record.State.Vote,
-		record.State.Commit, record.PreviousIndex, record.PreviousTerm, uint64(entryCount),
+		record.State.Commit, record.PreviousIndex, record.PreviousTerm,
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	return buffer
+	if flags&flagHasRejoinTimestamp != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(record.State.RejoinTimestamp))
+	}
+	return binary.AppendUvarint(buffer, uint64(entryCount))
 }
 
 func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
@@ -221,8 +228,11 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 		flags := decoder.readNumber()
 		record.IsRemoval = flags&flagRemoved != 0
 		record.Key = GroupKey{identity.ShardID(decoder.readNumber()), identity.ReplicaID(decoder.readNumber())}
-		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0}
+		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0, 0}
 		record.PreviousIndex, record.PreviousTerm = decoder.readNumber(), decoder.readNumber()
+		if flags&flagHasRejoinTimestamp != 0 {
+			record.State.RejoinTimestamp = hlc.Timestamp(decoder.readNumber())
+		}
 		record.Entries = record.Entries[:0]
 		for count := decoder.readNumber(); count > 0 && !decoder.isMalformed; count-- {
 			entry := RecordEntry{Term: decoder.readNumber(), Type: raftpb.EntryType(decoder.readNumber()), Data: decoder.readBytes()}

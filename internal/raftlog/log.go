@@ -51,6 +51,8 @@ type HardState struct {
 	Term, Vote, Commit uint64
 	// IsVerified survives a restart only if the witness proves that the log was not rolled back.
 	IsVerified bool
+	// RejoinTimestamp is that of the last rejoin that the replica applied while it was verified, or zero.
+	RejoinTimestamp hlc.Timestamp
 }
 
 // Stats describes a Log. The counts are cumulative since Open.
@@ -75,9 +77,7 @@ type Stats struct {
 type Log struct {
 	options                Options
 	lineage, parentLineage uint64
-	// recoveredLineage is that of the last recovered segment, or zero.
-	recoveredLineage uint64
-	stats            Stats
+	stats                  Stats
 
 	groupsByKey map[GroupKey]*Group
 	groups      []*Group // In order of creation.

@@ -86,9 +86,6 @@ func (log *Log) getOrAddSegment(number uint64) *segment {
 // batch that was ever acknowledged.
 func (log *Log) checkWitness(summary *Summary) {
 	log.lineage = log.options.Random.Uint64() | 1
-	if count := len(summary.Segments); count > 0 {
-		log.recoveredLineage = summary.Segments[count-1].Lineage
-	}
 	if log.options.Witness != nil && summary.Corruption == nil && len(summary.Segments) > 0 {
 		lineage, sequence := log.options.Witness.Load()
 		last := summary.Segments[len(summary.Segments)-1]
@@ -101,12 +98,6 @@ func (log *Log) checkWitness(summary *Summary) {
 	for _, group := range log.groups {
 		group.state.IsVerified = false
 	}
-}
-
-// GetLineages returns the log's lineage, and the one that it continues, or zero. Two lineages that
-// continue the same one come from two copies of a data directory.
-func (log *Log) GetLineages() (current, previous uint64) {
-	return log.lineage, cmp.Or(log.parentLineage, log.recoveredLineage)
 }
 
 // removeObsoleteFiles removes the newest first, so that a crash leaves no gap between segments.

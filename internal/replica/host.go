@@ -73,6 +73,8 @@ type Stats struct {
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
 	Rejoins, WitnessVerifications, TermRequests, Checkpoints                  uint64
 	MembershipChanges, Splits, PeerCommits, EarlyConfigurations               uint64
+	// OutdatedCopies counts the probes that showed a replica with a matching witness to be an old copy.
+	OutdatedCopies uint64
 }
 
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
@@ -81,8 +83,6 @@ type Host struct {
 	stats     Stats
 	encoder   encoder
 	latencies peerLatencies
-	// nextLineages maps a lineage of a peer's log to the first one that was seen to continue it.
-	nextLineages map[uint64]uint64
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -130,7 +130,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options, nextLineages: make(map[uint64]uint64), latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
+	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads

@@ -29,13 +29,14 @@ const (
 	// KindNotLeader says that the sender does not lead in Term.
 	KindNotLeader
 	// KindProbe comes from an unverified replica, and asks for a KindProbeReply with its Nonce.
-	// Index is the lineage of the sender's log, and LogTerm the lineage that it continues.
+	// Timestamp is that of the sender's last rejoin.
 	KindProbe
-	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry.
+	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry. Timestamp
+	// is that of its last rejoin, and Payload a shardpb.Membership.
 	KindProbeReply
 	// KindAdmission says that the marker for Nonce is committed at Index in Term, and that the
 	// leader believes the receiver to hold the entry at MatchIndex with LogTerm. With flagRecovery,
-	// it says that the vote with Nonce helped to win Term.
+	// it says that the vote with Nonce helped to win Term, whose Rejoin is at or above Timestamp.
 	KindAdmission
 	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
 	KindTermRequest
@@ -67,7 +68,6 @@ const (
 	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
 	flagReject                                 // Encodes Raft.Reject.
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
-	flagOldCopy                                // On KindProbeReply: another copy of the receiver's data directory has run.
 )
 
 // Message goes from one replica of a shard to another.
@@ -79,6 +79,7 @@ type Message struct {
 
 	Term, Index, LogTerm, MatchIndex, Nonce uint64
 	Timestamp                               hlc.Timestamp
+	Payload                                 []byte
 	Raft                                    *raftpb.Message
 }
 
@@ -102,6 +103,7 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	parts := append(encoder.parts[:0], nil)
 	if message.Kind != KindRaft {
 		header = appendNumbers(header, message.Term, message.LogTerm, message.MatchIndex, message.Nonce, uint64(message.Timestamp))
+		parts = append(parts, message.Payload)
 	} else {
 		header = appendNumbers(header, uint64(raftMessage.GetType()), raftMessage.GetTerm(), raftMessage.GetLogTerm(),
 			raftMessage.GetIndex(), raftMessage.GetCommit(), raftMessage.GetRejectHint(),
@@ -175,6 +177,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 	} else {
 		message.Term, message.LogTerm, message.MatchIndex = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
 		message.Nonce, message.Timestamp = decoder.readNumber(), hlc.Timestamp(decoder.readNumber())
+		message.Payload = decoder.readBytes(uint64(len(decoder.remaining)))
 	}
 	return message, decoder.err
 }

@@ -82,7 +82,7 @@ func (replica *Replica) processReady() {
 
 // appendToLog writes entries and the hard state atomically. They are durable after the next sync.
 func (replica *Replica) appendToLog(entries []*raftpb.Entry, lowestTimestamp hlc.Timestamp) {
-	replica.hardState.IsVerified = replica.verification.isIntact
+	replica.hardState.IsVerified, replica.hardState.RejoinTimestamp = replica.verification.isIntact, replica.getRejoinTimestamp()
 	replica.group.Append(entries, replica.hardState, lowestTimestamp)
 }
 

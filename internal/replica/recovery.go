@@ -10,7 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // recoveryElectionTimeout is how long a recovery election has before another may start, and how
@@ -22,6 +24,8 @@ type probeReply struct {
 	id                        identity.ReplicaID
 	flags                     messageFlags
 	term, lastIndex, lastTerm uint64
+	rejoinTimestamp           hlc.Timestamp
+	membership                *shardpb.Membership
 }
 
 // recoveryState is a replica's part in a recovery election, which it started or voted in.
@@ -31,10 +35,23 @@ type recoveryState struct {
 	// candidateBoot guards against a candidate that restarts from an old disk and reuses the term.
 	candidateBoot identity.BootID
 	hasWinner     bool
-	startTime     time.Duration
-	isForced      bool
+	// rejoinTimestamp is above every entry before the winner's Rejoin.
+	rejoinTimestamp hlc.Timestamp
+	startTime       time.Duration
+	isForced        bool
 	// votes are withheld from Raft until there are enough.
 	votes []*raftpb.Message
+}
+
+// makeProbeReply returns this replica's own status. It reports a storage error if isValid is false.
+func (replica *Replica) makeProbeReply() (reply probeReply, isValid bool) {
+	membership, err := replica.readMembership()
+	if err != nil {
+		replica.host.Listener.OnStorageError(replica, err)
+		return probeReply{}, false
+	}
+	index, lastTerm := replica.getLastEntry()
+	return probeReply{replica.id, replica.getStatusFlags(), replica.hardState.Term, index, lastTerm, replica.getRejoinTimestamp(), membership}, true
 }
 
 func (replica *Replica) findProbeReply(id identity.ReplicaID) *probeReply {
@@ -51,12 +68,12 @@ func (replica *Replica) handleProbeReply(message *Message) {
 	if verification.isVerified || message.Nonce != verification.nonce || replica.findProbeReply(message.From) != nil {
 		return
 	}
-	if message.hasFlag(flagOldCopy) && verification.isIntact {
-		replica.logger.Warn("a later copy of this data directory has run elsewhere, so this replica catches up before it votes")
-		verification.isIntact = false
-		replica.persistVerification()
+	reply := probeReply{message.From, message.flags, message.Term, message.Index, message.LogTerm, message.Timestamp, &shardpb.Membership{}}
+	if err := reply.membership.UnmarshalVT(message.Payload); err != nil {
+		replica.logger.Warn("ignoring a malformed probe reply", "node", message.From.GetNode(), "error", err)
+		return
 	}
-	verification.replies = append(verification.replies, probeReply{message.From, message.flags, message.Term, message.Index, message.LogTerm})
+	verification.replies = append(verification.replies, reply)
 	if len(verification.replies) == len(replica.state.Descriptor.Replicas)-1 {
 		replica.evaluateProbe()
 	}
@@ -94,25 +111,17 @@ func (replica *Replica) hasEveryVoter(isMember func(identity.ReplicaID) bool) bo
 // evaluateProbe acts if the replies show that too few replicas are verified to admit the others.
 func (replica *Replica) evaluateProbe() {
 	verification, descriptor := &replica.verification, replica.getElectorate()
-	index, lastTerm := replica.getLastEntry()
-	own := probeReply{replica.id, replica.getStatusFlags(), replica.hardState.Term, index, lastTerm}
-	haveFlags := func(flags messageFlags) func(identity.ReplicaID) bool {
-		return func(id identity.ReplicaID) bool {
-			reply := replica.findProbeReply(id)
-			if id == replica.id {
-				reply = &own
-			}
-			return reply != nil && reply.flags&flags == flags
-		}
-	}
-	if descriptor.HasQuorum(haveFlags(flagVerified)) {
+	own, isValid := replica.makeProbeReply()
+	if !isValid {
 		return
 	}
-	if descriptor.HasQuorum(haveFlags(flagIntact)) {
-		if verification.isIntact {
-			replica.host.stats.WitnessVerifications++
-			replica.becomeVerified()
+	replies := append(slices.Clip(verification.replies), own)
+	haveFlags := func(flags messageFlags) func(identity.ReplicaID) bool {
+		return func(id identity.ReplicaID) bool {
+			return slices.ContainsFunc(replies, func(reply probeReply) bool { return reply.id == id && reply.flags&flags == flags })
 		}
+	}
+	if descriptor.HasQuorum(haveFlags(flagVerified)) || replica.verifyByWitness(replies) {
 		return
 	}
 	now, host := replica.host.Loop.GetMonotonicTime(), replica.host
@@ -122,7 +131,7 @@ func (replica *Replica) evaluateProbe() {
 	}
 	var best *probeReply
 	var highestTerm uint64
-	for _, reply := range append(slices.Clip(verification.replies), own) {
+	for _, reply := range replies {
 		if reply.flags&flagLeader != 0 {
 			return
 		}
@@ -149,7 +158,7 @@ func (replica *Replica) isRecoveryTerm(term uint64) bool {
 	return recovery.term == term && recovery.candidate == replica.id
 }
 
-// joinRecoveryElection makes the replica unverified until it applies an entry of the winner. That
+// joinRecoveryElection makes the replica unverified until it applies the winner's Rejoin. That
 // keeps it from completing an older election that holds a forgotten vote.
 func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term uint64) {
 	replica.restartRejoin()
@@ -246,10 +255,14 @@ func (replica *Replica) admitRecoveryVoters(id identity.ReplicaID) {
 	if replica.leadership == nil || !replica.isRecoveryTerm(replica.leadership.term) {
 		return
 	}
-	recovery.hasWinner = true
+	if !recovery.hasWinner {
+		recovery.hasWinner, recovery.rejoinTimestamp = true, replica.highestLogTimestamp+1
+		replica.proposeRejoin(0)
+	}
 	for _, vote := range recovery.votes {
 		if voter := identity.ReplicaID(vote.GetFrom()); len(vote.Context) == 8 && (id == 0 || id == voter) {
-			replica.sendMessage(voter, &Message{Kind: KindAdmission, flags: flagRecovery, Nonce: binary.LittleEndian.Uint64(vote.Context), Term: recovery.term})
+			replica.sendMessage(voter, &Message{Kind: KindAdmission, flags: flagRecovery, Nonce: binary.LittleEndian.Uint64(vote.Context),
+				Term: recovery.term, Timestamp: recovery.rejoinTimestamp})
 			replica.sendHeartbeat(voter)
 		}
 	}

@@ -46,6 +46,8 @@ type Replica struct {
 	highestLogTimestamp hlc.Timestamp
 	// descriptorChangeIndexes are the unapplied splits and membership changes, in log order.
 	descriptorChangeIndexes []uint64
+	// loggedRejoins has the rejoins of the checkpoint and of every entry that the log has held since.
+	loggedRejoins shard.Rejoins
 	// earlyDescriptor has the replicas of Raft's configuration while that is one step ahead of state.
 	earlyDescriptor *pb.ShardDescriptor
 
@@ -79,6 +81,7 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 		machine:             machine,
 		state:               state,
 		highestLogTimestamp: state.HighestTimestamp,
+		loggedRejoins:       state.Rejoins,
 		checkpoint:          checkpointState{published: state},
 	}
 	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
@@ -159,12 +162,15 @@ func (replica *Replica) watchPeers(previous, current *pb.ShardDescriptor) {
 	}
 }
 
-// recordEntries notes the timestamps and descriptor changes of entries that replace the log's
-// suffix, and returns their lowest timestamp.
+// recordEntries notes the timestamps, rejoins and descriptor changes of entries that replace the
+// log's suffix, and returns their lowest timestamp.
 func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, error) {
 	lowestTimestamp := hlc.MaxTimestamp
 	for _, entry := range entries {
 		header, err := shard.ReadEntryHeader(entry)
+		if err == nil && header.HasRejoin {
+			err = replica.recordRejoins(entry)
+		}
 		if err != nil {
 			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.GetIndex(), replica.shardID, err)
 		}

@@ -17,14 +17,20 @@ const probeInterval = 150 * time.Millisecond
 // until one of these makes it verified:
 //
 //   - Rejoin: the leader commits a marker entry without it, and it applies that entry.
-//   - Recovery election: all voters elect a leader, and it applies an entry of that term.
+//   - Recovery election: all voters elect a leader, and it applies that leader's Rejoin.
 //   - Witness: it is intact, and so is a majority, but too few are verified for a rejoin.
 //
 // The zero value knows nothing.
 type Verification struct {
 	isVerified bool
-	// isIntact is true if the replica has forgotten nothing. A verified replica is intact.
+	// isIntact is true if the replica has forgotten nothing, unless its peers know a later rejoin.
+	// A verified replica is intact.
 	isIntact bool
+	// rejoinTimestamp is the result of getRejoinTimestamp when the replica was last verified.
+	rejoinTimestamp hlc.Timestamp
+	// witnessGeneration is the highest generation that existed when the witness verified the replica.
+	// Another copy of the disk may have served the shards that were split off up to it.
+	witnessGeneration uint64
 
 	// nonce identifies this attempt to rejoin. Replies to earlier attempts prove nothing.
 	nonce     uint64
@@ -58,16 +64,20 @@ type marker struct {
 
 // GetStartupVerification returns what the log proves about a replica that was just opened.
 func (replica *Replica) GetStartupVerification() Verification {
-	return Verification{isIntact: replica.hardState.IsVerified}
+	return Verification{isIntact: replica.hardState.IsVerified, rejoinTimestamp: replica.hardState.RejoinTimestamp}
 }
 
 // GetVerification returns the state for the replica that replaces this one after a snapshot.
 func (replica *Replica) GetVerification() Verification { return replica.verification }
 
 // GetChildVerification returns the state for the shards that this replica has just split off.
-// A replica is verified only after it has applied every entry that an earlier life could have.
+// A rejoin verifies a replica only after it has applied every entry that an earlier life could have.
 func (replica *Replica) GetChildVerification() Verification {
-	return Verification{isVerified: replica.verification.isVerified, isIntact: replica.verification.isIntact}
+	verification := &replica.verification
+	return Verification{
+		isVerified: verification.isVerified && replica.state.Descriptor.Generation > verification.witnessGeneration,
+		isIntact:   verification.isIntact, rejoinTimestamp: replica.getRejoinTimestamp(),
+	}
 }
 
 // IsIntact reports whether the replica is known to have forgotten nothing.
@@ -75,7 +85,7 @@ func (verification Verification) IsIntact() bool { return verification.isIntact 
 
 func (replica *Replica) startVerification(verification Verification) {
 	replica.verification = verification
-	if replica.hardState.IsVerified != verification.isIntact {
+	if replica.hardState.IsVerified != verification.isIntact || replica.hardState.RejoinTimestamp != replica.getRejoinTimestamp() {
 		replica.persistVerification()
 	}
 	if verification.isVerified {
@@ -100,7 +110,9 @@ func (replica *Replica) restartRejoin() {
 	if replica.verification.isVerified || replica.verification.nonce == 0 {
 		startTime = now
 	}
-	replica.verification = Verification{isIntact: replica.verification.isIntact, nonce: replica.host.Random.Uint64() | 1, startTime: startTime}
+	replica.verification = Verification{
+		isIntact: replica.verification.isIntact, rejoinTimestamp: replica.getRejoinTimestamp(), nonce: replica.host.Random.Uint64() | 1, startTime: startTime,
+	}
 	replica.cancelCampaign()
 	replica.requestTick()
 }
@@ -114,14 +126,15 @@ func (replica *Replica) checkVerification() {
 	if index := verification.admission.markerIndex; index != 0 && replica.state.AppliedIndex >= index {
 		replica.host.stats.Rejoins++
 		replica.becomeVerified()
-	} else if recovery := verification.recovery; recovery.hasWinner && replica.state.AppliedTerm >= recovery.term {
+	} else if recovery := verification.recovery; recovery.hasWinner && replica.state.AppliedTerm >= recovery.term &&
+		replica.state.Rejoins.GetTimestamp(replica.id) >= recovery.rejoinTimestamp {
 		replica.becomeVerified()
 	}
 }
 
 func (replica *Replica) becomeVerified() {
 	replica.processReady()
-	replica.verification = Verification{isVerified: true, isIntact: true}
+	replica.verification = Verification{isVerified: true, isIntact: true, rejoinTimestamp: replica.verification.rejoinTimestamp}
 	if replica.isClosed {
 		return
 	}
@@ -189,8 +202,7 @@ func (replica *Replica) tickVerification(now time.Duration) {
 		return
 	}
 	verification.replies, verification.nextProbeTime = verification.replies[:0], now+probeInterval
-	probe := Message{Kind: KindProbe, Nonce: verification.nonce}
-	probe.Index, probe.LogTerm = replica.host.Log.GetLineages()
+	probe := Message{Kind: KindProbe, Nonce: verification.nonce, Timestamp: verification.rejoinTimestamp}
 	if verification.admission.minTerm == 0 {
 		probe.flags = flagNeedsMarker
 	}
@@ -206,26 +218,18 @@ func (replica *Replica) tickVerification(now time.Duration) {
 	}
 }
 
-// recordLineage reports whether another process has already continued a peer's previous lineage. The
-// peer's witness cannot know that if the other process ran on another machine.
-func (host *Host) recordLineage(current, previous uint64) (isOldCopy bool) {
-	if host.nextLineages[previous] == 0 {
-		host.nextLineages[previous] = current
-	}
-	return previous != 0 && host.nextLineages[previous] != current
-}
-
 func (replica *Replica) handleProbe(message *Message) {
 	// The failure detector misses a restart if it never heard from the previous process.
 	if message.From == replica.leaderID && !message.hasFlag(flagLeader) {
 		replica.forgetLeader()
 	}
-	index, logTerm := replica.getLastEntry()
-	reply := Message{Kind: KindProbeReply, Nonce: message.Nonce, Term: replica.hardState.Term, Index: index, LogTerm: logTerm}
-	if replica.host.recordLineage(message.Index, message.LogTerm) {
-		reply.flags = flagOldCopy
+	status, isValid := replica.makeProbeReply()
+	if !isValid {
+		return
 	}
-	replica.sendMessage(message.From, &reply)
+	payload, _ := status.membership.MarshalVT()
+	replica.sendMessage(message.From, &Message{Kind: KindProbeReply, Nonce: message.Nonce, Term: status.term,
+		Index: status.lastIndex, LogTerm: status.lastTerm, Timestamp: status.rejoinTimestamp, Payload: payload})
 	follower := replica.leadership.findFollower(message.From)
 	if follower == nil || !message.hasFlag(flagNeedsMarker) {
 		return
@@ -235,6 +239,9 @@ func (replica *Replica) handleProbe(message *Message) {
 	if follower.marker.nonce != message.Nonce {
 		follower.marker = marker{nonce: message.Nonce, timestamp: replica.highestLogTimestamp + 1}
 		replica.requestTimestamp(follower.marker.timestamp)
+		if !message.hasFlag(flagIntact) || message.Timestamp < replica.loggedRejoins.GetTimestamp(message.From) {
+			replica.proposeRejoin(message.From)
+		}
 	}
 	replica.markChanged()
 }
@@ -268,7 +275,9 @@ func (replica *Replica) handleAdmission(message *Message) {
 		return
 	}
 	if recovery := &verification.recovery; message.hasFlag(flagRecovery) {
-		recovery.hasWinner = recovery.hasWinner || recovery.term == message.Term && recovery.candidate == message.From
+		if recovery.term == message.Term && recovery.candidate == message.From {
+			recovery.hasWinner, recovery.rejoinTimestamp = true, message.Timestamp
+		}
 		return
 	}
 	verification.admission = admission{minTerm: message.Term, markerIndex: message.Index}

@@ -142,6 +142,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	case *shardpb.Command_SetClusterVersion:
 		machine.state.ClusterVersion = max(machine.state.ClusterVersion, kind.SetClusterVersion.GetVersion())
 		err = checkClusterVersion(machine.state.ClusterVersion)
+	case *shardpb.Command_Rejoin:
+		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
 	default:
 		err = errors.New("the command is of a kind that needs a newer binary")
 	}

@@ -41,6 +41,7 @@ func (machine *Machine) applyChangeReplicas(change *shardpb.ChangeReplicas) *pb.
 	descriptor.Replicas = change.Replicas
 	descriptor.NextReplicaSequence = max(descriptor.NextReplicaSequence, change.NextReplicaSequence)
 	machine.state.Descriptor = descriptor
+	machine.state.removeFormerReplicas()
 	return nil
 }
 

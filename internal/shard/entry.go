@@ -21,6 +21,8 @@ const (
 
 	flagChangesDescriptor = 1
 	flagMayBlock          = 2
+	flagHasRejoin         = 4
+	knownFlags            = flagChangesDescriptor | flagMayBlock | flagHasRejoin
 
 	encodingPlainWrite = 1
 	encodingProtobuf   = 2
@@ -37,6 +39,8 @@ type EntryHeader struct {
 	ChangesDescriptor bool
 	// MayBlock is set if applying the entry may wait for I/O or rebuild part of the tombstone index.
 	MayBlock bool
+	// HasRejoin is set if one of the commands is a Rejoin.
+	HasRejoin bool
 }
 
 // EntryBuilder encodes commands into the data of one log entry. The zero value is empty.
@@ -66,6 +70,9 @@ func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
 	}
 	if mayBlock(command) {
 		builder.flags |= flagMayBlock
+	}
+	if command.GetRejoin() != nil {
+		builder.flags |= flagHasRejoin
 	}
 	builder.highestReferenced = max(builder.highestReferenced, getReferencedTimestamp(command))
 	size := command.SizeVT()
@@ -164,12 +171,13 @@ func openEntry(entry *raftpb.Entry) (EntryHeader, []byte, error) {
 	first := hlc.Timestamp(binary.LittleEndian.Uint64(data[6:]))
 	last := first + hlc.Timestamp(max(count, 1)-1)
 	changesDescriptor := flags&flagChangesDescriptor != 0
-	if flags > flagChangesDescriptor|flagMayBlock || changesDescriptor && count != 1 || count*commandHeaderBytes > uint64(len(commands)) || last < first {
+	if flags > knownFlags || changesDescriptor && count != 1 || count*commandHeaderBytes > uint64(len(commands)) || last < first {
 		return EntryHeader{}, nil, fmt.Errorf("entry %d has an invalid header: flags %#x, first timestamp %d, %d commands in %d bytes",
 			entry.GetIndex(), flags, first, count, len(commands))
 	}
 	return EntryHeader{
-		FirstTimestamp: first, LastTimestamp: last, CommandCount: int(count), ChangesDescriptor: changesDescriptor, MayBlock: flags&flagMayBlock != 0,
+		FirstTimestamp: first, LastTimestamp: last, CommandCount: int(count), ChangesDescriptor: changesDescriptor,
+		MayBlock: flags&flagMayBlock != 0, HasRejoin: flags&flagHasRejoin != 0,
 	}, commands, nil
 }
 

@@ -34,6 +34,8 @@ type State struct {
 	preparedIDs, pendingIDs []tombstone.RequestID
 	// Receipts are the purges that the directory may not store yet, in commit order.
 	Receipts []*shardpb.Receipt
+	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
+	Rejoins Rejoins
 }
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or

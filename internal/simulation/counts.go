@@ -47,6 +47,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"replica: recovery elections":               store.Replicas.RecoveryElections,
 		"replica: leadership transfers":             store.Replicas.LeaderTransfers,
 		"replica: rejoins":                          store.Replicas.Rejoins,
+		"replica: outdated despite its witness":     store.Replicas.OutdatedCopies,
 		"replica: verified by the witness":          store.Replicas.WitnessVerifications,
 		"replica: lost entries detected":            store.Replicas.TermRequests,
 		"replica: membership changes":               store.Replicas.MembershipChanges,

@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
 // maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
 const maxDamagedCount = 2
 
 func (fault Fault) damagesDisk() bool {
-	return fault == FaultCorruption || fault == FaultOldDisk || fault == FaultEmptyDisk
+	return fault == FaultCorruption || fault == FaultOldDisk || fault == FaultMovedDisk || fault == FaultEmptyDisk
 }
 
 func isLogFile(path string) bool { return strings.HasPrefix(path, dataDirectory+"/log") }
@@ -130,6 +131,28 @@ func injectOldDisk(target *machine, duration time.Duration) {
 			// A rollback loses data only if the replicas that still have it are unreachable.
 			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)
 			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)
+		}
+	})
+}
+
+// injectMovedDisk continues the node from a copy of its disk on a machine without a witness. After
+// duration, the node returns to the first machine, whose witness still matches the disk there.
+func injectMovedDisk(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	if target = cluster.drawDamageTarget(target); target == nil {
+		return
+	}
+	target.kill(drawDuration(cluster.random, time.Millisecond, 100*time.Millisecond))
+	id, firstDisk, firstWitness := target.id, target.disk.Clone(), target.witness
+	firstDisk.SetCapacity(memfs.DefaultCapacityBytes)
+	target.witness = &raftlog.MemoryWitness{}
+	cluster.world.Schedule(duration, func() {
+		if target.id == id && cluster.isFaultPhase() {
+			cluster.printEvent("node %d returns to the machine that it moved from", id)
+			target.kill(drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond))
+			target.disk, target.witness, target.isRolledBack = firstDisk, firstWitness, true
+			cluster.injectFaultSoon(cluster.drawTarget(), 0.8)
+			cluster.injectFaultSoon(cluster.drawTarget(), 0.8)
 		}
 	})
 }

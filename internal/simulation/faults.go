@@ -33,6 +33,7 @@ const (
 	FaultFullDisk       Fault = "full-disk"
 	FaultCorruption     Fault = "corruption"
 	FaultOldDisk        Fault = "old-disk"
+	FaultMovedDisk      Fault = "moved-disk"
 	FaultEmptyDisk      Fault = "empty-disk"
 )
 
@@ -58,6 +59,7 @@ func getInjectors() map[Fault]injector {
 		FaultFullDisk:       injectFullDisk,
 		FaultCorruption:     injectCorruption,
 		FaultOldDisk:        injectOldDisk,
+		FaultMovedDisk:      injectMovedDisk,
 		FaultEmptyDisk:      injectEmptyDisk,
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -101,22 +102,86 @@ func TestOldDiskCannotElectLeaderThatLacksAcknowledgedWrite(t *testing.T) {
 }
 
 // The data directory is copied to another machine and runs there. The first machine still has the
-// old copy, and a witness that matches it.
+// old copy, and a witness that matches it. The peers that the old copy reaches have restarted since.
 func TestOldCopyOnItsFormerMachineCannotElectLeader(t *testing.T) {
+	for name, restartPeers := range map[string]func(*testNode){"rejoin": (*testNode).kill, "recovery election": (*testNode).cutPower} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			moved := cluster.listFollowers()[0]
+			moved.kill()
+			oldCopy, oldWitness := moved.fileSystem.Clone(), moved.witness
+			moved.witness = &raftlog.MemoryWitness{}
+			if name == "rejoin" {
+				cluster.startNode(moved)
+				cluster.waitUntil("verification", 5*time.Second, moved.isVerified)
+			}
+			cluster.restartNodes(restartPeers, cluster.nodes...)
+			cluster.restartNodes((*testNode).kill, cluster.nodes...)
+			cluster.requireOldCopyWaits(moved, oldCopy, oldWitness)
+		})
+	}
+}
+
+// Two moved directories return to their first machines. Only each other's records expose the first.
+func TestTwoOldCopiesDoNotVerifyEachOther(t *testing.T) {
 	cluster := startTestCluster(t, 5)
-	moved := cluster.listFollowers()[0]
-	moved.kill()
-	oldCopy, oldWitness := moved.fileSystem.Clone(), moved.witness
-	moved.witness = &raftlog.MemoryWitness{}
-	cluster.startNode(moved)
-	cluster.waitUntil("verification", 5*time.Second, moved.isVerified)
-	cluster.requireOldCopyWaits(moved, oldCopy, oldWitness)
+	followers := cluster.listFollowers()
+	cutOff, moved := followers[0], followers[1:3]
+	holders := []identity.NodeID{cluster.waitForLeader().id, followers[3].id}
+	cluster.world.Partition([]identity.NodeID{cutOff.id}, append(holders, moved[0].id, moved[1].id))
+	var oldCopies []*memfs.FS
+	var oldWitnesses []*raftlog.MemoryWitness
+	for _, node := range moved {
+		node.kill()
+		oldCopies, oldWitnesses = append(oldCopies, node.fileSystem.Clone()), append(oldWitnesses, node.witness)
+		node.witness = &raftlog.MemoryWitness{}
+		cluster.startNode(node)
+		cluster.waitUntil("verification", 5*time.Second, node.isVerified)
+	}
+	cluster.put("first", "acknowledged")
+	cluster.world.Heal()
+	cluster.world.Partition(holders, []identity.NodeID{cutOff.id, moved[0].id, moved[1].id})
+	for index, node := range moved {
+		node.kill()
+		node.fileSystem, node.witness = oldCopies[index], oldWitnesses[index]
+		cluster.startNode(node)
+	}
+	cluster.world.RunFor(10 * time.Second)
+	require.False(t, moved[0].isVerified() || moved[1].isVerified())
+	cluster.world.Heal()
+	require.Equal(t, "acknowledged", cluster.get("first"))
+}
+
+// A disk that has rejoined after a reboot is the current one, so its witness counts again.
+func TestProcessRestartAfterRebootNeedsNoOperator(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.restartNodes((*testNode).cutPower, cluster.nodes[2])
+	cluster.nodes[0].kill()
+	cluster.nodes[1].kill()
+	for range 2 {
+		cluster.restartNodes((*testNode).kill, cluster.nodes[2:]...)
+		require.Equal(t, "value", cluster.get("first"))
+	}
+}
+
+// restartNodes stops all of nodes, starts them, and waits until they are durably verified.
+func (cluster *testCluster) restartNodes(stop func(*testNode), nodes ...*testNode) {
+	for _, node := range nodes {
+		stop(node)
+	}
+	for _, node := range nodes {
+		cluster.startNode(node)
+	}
+	for _, node := range nodes {
+		cluster.waitUntil("verification", 5*time.Second, node.isVerified)
+	}
+	cluster.world.RunFor(100 * time.Millisecond)
 }
 
 func (cluster *testCluster) requireOldCopyWaits(restored *testNode, oldCopy *memfs.FS, witness *raftlog.MemoryWitness) {
-	t, leader, followers := cluster.t, cluster.waitForLeader(), cluster.listFollowers()
-	require.Same(t, restored, followers[0])
-	holders, others := []identity.NodeID{leader.id, followers[1].id}, []identity.NodeID{followers[2].id, followers[3].id}
+	t, peers := cluster.t, append([]*testNode{cluster.waitForLeader()}, cluster.listFollowers()...)
+	peers = slices.DeleteFunc(peers, func(node *testNode) bool { return node == restored })
+	holders, others := []identity.NodeID{peers[0].id, peers[1].id}, []identity.NodeID{peers[2].id, peers[3].id}
 	cluster.world.Partition(append(holders, restored.id), others)
 	cluster.put("first", "acknowledged")
 

@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_ChangeReplicas
 	//	*Command_ReleaseReceipts
 	//	*Command_SetClusterVersion
+	//	*Command_Rejoin
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -169,6 +170,15 @@ func (x *Command) GetSetClusterVersion() *SetClusterVersion {
 	return nil
 }
 
+func (x *Command) GetRejoin() *Rejoin {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Rejoin); ok {
+			return x.Rejoin
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -214,6 +224,10 @@ type Command_SetClusterVersion struct {
 	SetClusterVersion *SetClusterVersion `protobuf:"bytes,10,opt,name=set_cluster_version,json=setClusterVersion,proto3,oneof"`
 }
 
+type Command_Rejoin struct {
+	Rejoin *Rejoin `protobuf:"bytes,11,opt,name=rejoin,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -233,6 +247,8 @@ func (*Command_ChangeReplicas) isCommand_Kind() {}
 func (*Command_ReleaseReceipts) isCommand_Kind() {}
 
 func (*Command_SetClusterVersion) isCommand_Kind() {}
+
+func (*Command_Rejoin) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -730,6 +746,161 @@ func (x *SetClusterVersion) GetVersion() uint32 {
 	return 0
 }
 
+// Rejoin records that a replica continues from a disk that the witness did not vouch for. Every
+// earlier copy of that disk is outdated from then on.
+type Rejoin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for all replicas.
+	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rejoin) Reset() {
+	*x = Rejoin{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rejoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rejoin) ProtoMessage() {}
+
+func (x *Rejoin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
+func (*Rejoin) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Rejoin) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+// RejoinRecord is the timestamp of a replica's latest Rejoin.
+type RejoinRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero for all replicas.
+	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejoinRecord) Reset() {
+	*x = RejoinRecord{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinRecord) ProtoMessage() {}
+
+func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
+func (*RejoinRecord) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RejoinRecord) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RejoinRecord) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// Membership is what a replica's checkpoint and whole log say about the shard's replicas.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the generation and the replicas are set.
+	Shard         *tidemarkpb.ShardDescriptor `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Rejoins       []*RejoinRecord             `protobuf:"bytes,2,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *Membership) GetRejoins() []*RejoinRecord {
+	if x != nil {
+		return x.Rejoins
+	}
+	return nil
+}
+
 // PendingWrite is a cross-shard write on its home shard, from its first entry until Finish.
 type PendingWrite struct {
 	state   protoimpl.MessageState   `protogen:"open.v1"`
@@ -746,7 +917,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +929,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +942,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -815,7 +986,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +998,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1011,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -879,7 +1050,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1062,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1075,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -965,13 +1136,14 @@ type Metadata struct {
 	// A request whose ID has a lower timestamp is refused, and its result is evicted.
 	RequestThreshold uint64           `protobuf:"fixed64,11,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	Clients          []*ClientResults `protobuf:"bytes,12,rep,name=clients,proto3" json:"clients,omitempty"`
+	Rejoins          []*RejoinRecord  `protobuf:"bytes,13,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1155,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1168,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1083,6 +1255,13 @@ func (x *Metadata) GetClients() []*ClientResults {
 	return nil
 }
 
+func (x *Metadata) GetRejoins() []*RejoinRecord {
+	if x != nil {
+		return x.Rejoins
+	}
+	return nil
+}
+
 // ClientResults is the deduplication state of one client.
 type ClientResults struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -1097,7 +1276,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1288,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1301,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1170,7 +1349,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1361,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1374,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -1237,7 +1416,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\"\x86\x05\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\"\xbb\x05\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -1250,7 +1429,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fchange_replicas\x18\b \x01(\v2!.tidemark.shard.v1.ChangeReplicasH\x00R\x0echangeReplicas\x12O\n" +
 	"\x10release_receipts\x18\t \x01(\v2\".tidemark.shard.v1.ReleaseReceiptsH\x00R\x0freleaseReceipts\x12V\n" +
 	"\x13set_cluster_version\x18\n" +
-	" \x01(\v2$.tidemark.shard.v1.SetClusterVersionH\x00R\x11setClusterVersionB\x06\n" +
+	" \x01(\v2$.tidemark.shard.v1.SetClusterVersionH\x00R\x11setClusterVersion\x123\n" +
+	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoinB\x06\n" +
 	"\x04kind\"{\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
@@ -1283,7 +1463,18 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fReleaseReceipts\x128\n" +
 	"\x18through_commit_timestamp\x18\x01 \x01(\x06R\x16throughCommitTimestamp\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xb6\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"'\n" +
+	"\x06Rejoin\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\"K\n" +
+	"\fRejoinRecord\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"{\n" +
+	"\n" +
+	"Membership\x122\n" +
+	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x129\n" +
+	"\arejoins\x18\x02 \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xb6\x01\n" +
 	"\fPendingWrite\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\arequest\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
@@ -1299,7 +1490,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1c\n" +
-	"\tprincipal\x18\x06 \x01(\tR\tprincipal\"\xc0\x04\n" +
+	"\tprincipal\x18\x06 \x01(\tR\tprincipal\"\xfb\x04\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1313,7 +1504,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\breceipts\x18\n" +
 	" \x03(\v2\x1a.tidemark.shard.v1.ReceiptR\breceipts\x12+\n" +
 	"\x11request_threshold\x18\v \x01(\x06R\x10requestThreshold\x12:\n" +
-	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\"\xe0\x01\n" +
+	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\x129\n" +
+	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xe0\x01\n" +
 	"\rClientResults\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x12:\n" +
@@ -1338,7 +1530,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -1350,22 +1542,25 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*ChangeReplicas)(nil),               // 7: tidemark.shard.v1.ChangeReplicas
 	(*ReleaseReceipts)(nil),              // 8: tidemark.shard.v1.ReleaseReceipts
 	(*SetClusterVersion)(nil),            // 9: tidemark.shard.v1.SetClusterVersion
-	(*PendingWrite)(nil),                 // 10: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 11: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 12: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 13: tidemark.shard.v1.Metadata
-	(*ClientResults)(nil),                // 14: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 15: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 16: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 17: tidemark.v1.RequestId
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 18: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.Error)(nil),             // 19: tidemark.v1.Error
-	(*tidemarkpb.Span)(nil),              // 20: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),   // 21: tidemark.v1.ShardDescriptor
-	(tidemarkpb.ErrorCode)(0),            // 22: tidemark.v1.ErrorCode
+	(*Rejoin)(nil),                       // 10: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 11: tidemark.shard.v1.RejoinRecord
+	(*Membership)(nil),                   // 12: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 13: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 14: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 15: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 16: tidemark.shard.v1.Metadata
+	(*ClientResults)(nil),                // 17: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 18: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 19: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 20: tidemark.v1.RequestId
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 21: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 22: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 23: tidemark.v1.Error
+	(*tidemarkpb.Span)(nil),              // 24: tidemark.v1.Span
+	(tidemarkpb.ErrorCode)(0),            // 25: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	16, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	19, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	3,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -1375,28 +1570,32 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	7,  // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
 	8,  // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
 	9,  // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	16, // 10: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	17, // 11: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	17, // 12: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	17, // 13: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	18, // 14: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	16, // 15: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	19, // 16: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	16, // 17: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	17, // 18: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	20, // 19: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	21, // 20: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	10, // 21: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	11, // 22: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	12, // 23: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	14, // 24: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	15, // 25: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	22, // 26: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	19, // 11: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	20, // 12: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	20, // 13: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	20, // 14: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	21, // 15: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	22, // 16: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	11, // 17: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	19, // 18: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	23, // 19: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	19, // 20: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	20, // 21: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	24, // 22: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	22, // 23: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	13, // 24: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	14, // 25: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	15, // 26: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	17, // 27: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	11, // 28: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	18, // 29: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	25, // 30: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -1415,6 +1614,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_ChangeReplicas)(nil),
 		(*Command_ReleaseReceipts)(nil),
 		(*Command_SetClusterVersion)(nil),
+		(*Command_Rejoin)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1422,7 +1622,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
