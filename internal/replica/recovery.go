@@ -35,7 +35,7 @@ type recoveryState struct {
 	// candidateBoot guards against a candidate that restarts from an old disk and reuses the term.
 	candidateBoot identity.BootID
 	hasWinner     bool
-	// rejoinTimestamp is above every entry before the winner's Rejoin.
+	// rejoinTimestamp is that of the winner's Rejoin.
 	rejoinTimestamp hlc.Timestamp
 	startTime       time.Duration
 	isForced        bool
@@ -256,8 +256,7 @@ func (replica *Replica) admitRecoveryVoters(id identity.ReplicaID) {
 		return
 	}
 	if !recovery.hasWinner {
-		recovery.hasWinner, recovery.rejoinTimestamp = true, replica.highestLogTimestamp+1
-		replica.proposeRejoin(0)
+		recovery.hasWinner, recovery.rejoinTimestamp = true, replica.proposeRejoinOfAll()
 	}
 	for _, vote := range recovery.votes {
 		if voter := identity.ReplicaID(vote.GetFrom()); len(vote.Context) == 8 && (id == 0 || id == voter) {

@@ -37,10 +37,24 @@ func (replica *Replica) recordRejoins(entry *raftpb.Entry) error {
 	return err
 }
 
-// proposeRejoin adds a Rejoin for the replica id, or for all if id is zero, to a leader's batch.
+func makeRejoin(id identity.ReplicaID) *shardpb.Command {
+	return &shardpb.Command{Kind: &shardpb.Command_Rejoin{Rejoin: &shardpb.Rejoin{ReplicaId: uint64(id)}}}
+}
+
+// proposeRejoinOfAll logs the first command of a recovery election's winner, and returns its
+// timestamp. That does not come from the clock, which may not have been compared with its peers' yet.
+func (replica *Replica) proposeRejoinOfAll() hlc.Timestamp {
+	var builder shard.EntryBuilder
+	builder.AddCommand(makeRejoin(0))
+	replica.highestLogTimestamp = max(replica.highestLogTimestamp+1, hlc.MinValidTimestamp)
+	replica.stepProposal(&raftpb.Entry{Data: builder.Finish(replica.highestLogTimestamp)})
+	return replica.highestLogTimestamp
+}
+
+// proposeRejoin adds a Rejoin for the replica id to a leader's batch.
 func (replica *Replica) proposeRejoin(id identity.ReplicaID) {
 	previousSize := replica.leadership.batch.GetSize()
-	replica.leadership.batch.AddCommand(&shardpb.Command{Kind: &shardpb.Command_Rejoin{Rejoin: &shardpb.Rejoin{ReplicaId: uint64(id)}}})
+	replica.leadership.batch.AddCommand(makeRejoin(id))
 	replica.leadership.isUrgent = true
 	replica.addProposal(proposal{done: func(shard.Result) {}}, previousSize)
 }
