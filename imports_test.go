@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},
 	{"internal/table"},
-	{"api", "internal/tombstone"},
+	{"api", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/version"},
 }
 

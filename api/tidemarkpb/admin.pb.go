@@ -288,7 +288,9 @@ type ReplicaStatus struct {
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	StoredBytes  uint64 `protobuf:"varint,6,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// Requests served since the process started.
-	RequestCount  uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RequestCount uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The replica knows that it has lost acknowledged data, and has not been verified since.
+	HasLostData   bool `protobuf:"varint,8,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +372,13 @@ func (x *ReplicaStatus) GetRequestCount() uint64 {
 		return x.RequestCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetHasLostData() bool {
+	if x != nil {
+		return x.HasLostData
+	}
+	return false
 }
 
 type GetClusterStatusRequest struct {
@@ -554,16 +563,18 @@ type ShardStatus struct {
 	MissingNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=missing_node_ids,json=missingNodeIds,proto3" json:"missing_node_ids,omitempty"`
 	// Voters that restarted and are not verified yet.
 	UnverifiedNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=unverified_node_ids,json=unverifiedNodeIds,proto3" json:"unverified_node_ids,omitempty"`
-	// A majority answers, but cannot elect a leader without the missing voters or Recover.
+	// A majority answers, but cannot elect a leader without Recover, because voters are missing or have lost data.
 	NeedsRecovery bool `protobuf:"varint,6,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
 	// What is wrong with the shard, if anything.
 	Explanation string `protobuf:"bytes,7,opt,name=explanation,proto3" json:"explanation,omitempty"`
 	// The size of the largest replica.
 	StoredBytes uint64 `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	// The sum of the replicas' request counts.
-	RequestCount  uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestCount uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The unverified voters that know that they have lost acknowledged data.
+	DataLossNodeIds []uint32 `protobuf:"varint,10,rep,packed,name=data_loss_node_ids,json=dataLossNodeIds,proto3" json:"data_loss_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -657,6 +668,13 @@ func (x *ShardStatus) GetRequestCount() uint64 {
 		return x.RequestCount
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetDataLossNodeIds() []uint32 {
+	if x != nil {
+		return x.DataLossNodeIds
+	}
+	return nil
 }
 
 type VerifyRequest struct {
@@ -1302,7 +1320,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x85\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1312,7 +1330,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"waitReason\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x12#\n" +
-	"\rrequest_count\x18\a \x01(\x04R\frequestCount\"z\n" +
+	"\rrequest_count\x18\a \x01(\x04R\frequestCount\x12\"\n" +
+	"\rhas_lost_data\x18\b \x01(\bR\vhasLostData\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
 	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd5\x03\n" +
@@ -1329,7 +1348,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\rR\x06nodeId\"\xfd\x02\n" +
+	" \x01(\rR\x06nodeId\"\xaa\x03\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1339,7 +1358,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0eneeds_recovery\x18\x06 \x01(\bR\rneedsRecovery\x12 \n" +
 	"\vexplanation\x18\a \x01(\tR\vexplanation\x12!\n" +
 	"\fstored_bytes\x18\b \x01(\x04R\vstoredBytes\x12#\n" +
-	"\rrequest_count\x18\t \x01(\x04R\frequestCount\"]\n" +
+	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12+\n" +
+	"\x12data_loss_node_ids\x18\n" +
+	" \x03(\rR\x0fdataLossNodeIds\"]\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb4\x01\n" +

@@ -142,11 +142,14 @@ It elects leaders without the missing nodes. That is safe only if no node that a
 restored from a backup or snapshot, or otherwise lost synced data. A reboot or power loss is safe.
 If a missing node can return, start it instead: the shards then recover by themselves, without risk.`
 
+const dataLossRisk = `RISK: nodes %v are known to have lost data. The writes and purges that only they and the missing
+nodes had logged are lost for good: rows can disappear, and purged rows can return.`
+
 func newRecoverCommand(app *app) *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Let restarted shards elect leaders without their missing nodes",
+		Short: "Let restarted shards elect leaders without the nodes that are missing or have lost data",
 		Long:  recoveryRisk + "\n\nUse it when 'tidemark status' says that a shard needs it. It cannot replace a lost majority.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -176,12 +179,17 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 	if len(waitingShards) == 0 {
 		app.printProgress("No shard waits for recovery, so nothing was changed.")
 	} else {
-		var missingNodeIDs []uint32
+		var missingNodeIDs, dataLossNodeIDs []uint32
 		for _, shard := range waitingShards {
 			missingNodeIDs = append(missingNodeIDs, shard.MissingNodeIds...)
+			dataLossNodeIDs = append(dataLossNodeIDs, shard.DataLossNodeIds...)
 		}
 		slices.Sort(missingNodeIDs)
+		slices.Sort(dataLossNodeIDs)
 		app.printProgress("%s\n\nWaiting: %s. Missing nodes: %v.", recoveryRisk, formatCount(len(waitingShards), "shard"), slices.Compact(missingNodeIDs))
+		if len(dataLossNodeIDs) > 0 {
+			app.printProgress(dataLossRisk, slices.Compact(dataLossNodeIDs))
+		}
 		if !isConfirmed {
 			if err := app.confirmAction("Recover without them?"); err != nil {
 				return err

@@ -1,34 +1,24 @@
 package directory
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/statefile"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// The file is cacheMagic, a little-endian uint32 format version, the CRC-32C of the rest, and a
-// directorypb.CacheFile. It is replaced atomically.
 const (
-	cacheFileName      = "directory-cache"
-	cacheMagic         = "TMDC"
-	cacheFormatVersion = 1
-	cacheHeaderBytes   = 12
+	cacheFileName = "directory-cache"
 
 	nodeWriteDelay       = 200 * time.Millisecond
 	cacheWriteRetryDelay = 5 * time.Second
-)
-
-var (
-	errDamagedCache = errors.New("damaged directory cache")
-	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // getRouteWriteDelay bounds the write rate to about 30 KB/s. A stale route only costs a redirect.
@@ -47,75 +37,38 @@ type cacheFile struct {
 	isWriting bool
 }
 
-func (file *cacheFile) getPath() string {
-	return filepath.Join(file.directory.options.DataDirectory, cacheFileName)
+func locateCacheFile(fileSystem env.FS, dataDirectory string) statefile.File {
+	return statefile.File{FS: fileSystem, Path: filepath.Join(dataDirectory, cacheFileName), Magic: "TMDC", Version: 1}
+}
+
+// HasPeers reports whether seed, which may be nil, or the cache in dataDirectory names a node other
+// than self. It blocks on I/O.
+func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, seed *Seed) (bool, error) {
+	var cached directorypb.CacheFile
+	err := locateCacheFile(fileSystem, dataDirectory).ReadMessage(&cached)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
+		return false, err
+	}
+	return slices.ContainsFunc(seed.GetAddresses(), func(address *pb.NodeAddress) bool { return identity.NodeID(address.NodeId) != self }) ||
+		slices.ContainsFunc(cached.Records, func(record *directorypb.Record) bool {
+			return record.Node != nil && identity.NodeID(record.Node.Id) != self
+		}), nil
 }
 
 // read returns nil if the file does not exist.
 func (file *cacheFile) read() (*directorypb.CacheFile, error) {
-	path := file.getPath()
-	handle, err := file.directory.options.FS.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	contents := &directorypb.CacheFile{}
+	if err := locateCacheFile(file.directory.options.FS, file.directory.options.DataDirectory).ReadMessage(contents); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	defer handle.Close()
-	size, err := handle.GetSize()
-	if err != nil {
-		return nil, err
-	}
-	if size < cacheHeaderBytes {
-		return nil, fmt.Errorf("%w %s: size %d is below the header's %d", errDamagedCache, path, size, cacheHeaderBytes)
-	}
-	encoded := make([]byte, size)
-	if _, err := handle.ReadAt(encoded, 0); err != nil {
-		return nil, err
-	}
-	contents, err := decodeCache(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%w %s: %w", errDamagedCache, path, err)
-	}
 	return contents, nil
-}
-
-func decodeCache(encoded []byte) (*directorypb.CacheFile, error) {
-	if version := binary.LittleEndian.Uint32(encoded[4:]); string(encoded[:4]) != cacheMagic || version != cacheFormatVersion {
-		return nil, fmt.Errorf("magic %q and format version %d, expected %q and %d", encoded[:4], version, cacheMagic, cacheFormatVersion)
-	}
-	expected, actual := binary.LittleEndian.Uint32(encoded[8:]), crc32.Checksum(encoded[cacheHeaderBytes:], castagnoliTable)
-	if expected != actual {
-		return nil, fmt.Errorf("checksum mismatch: expected %#x, actual %#x", expected, actual)
-	}
-	contents := &directorypb.CacheFile{}
-	return contents, contents.UnmarshalVT(encoded[cacheHeaderBytes:])
 }
 
 // write may run on any goroutine. The contents are durable when it returns.
 func (file *cacheFile) write(contents *directorypb.CacheFile) error {
-	encoded := make([]byte, cacheHeaderBytes+contents.SizeVT())
-	if _, err := contents.MarshalToSizedBufferVT(encoded[cacheHeaderBytes:]); err != nil {
-		return err
-	}
-	copy(encoded, cacheMagic)
-	binary.LittleEndian.PutUint32(encoded[4:], cacheFormatVersion)
-	binary.LittleEndian.PutUint32(encoded[8:], crc32.Checksum(encoded[cacheHeaderBytes:], castagnoliTable))
-
-	fileSystem, path := file.directory.options.FS, file.getPath()
-	handle, err := fileSystem.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	if _, err = handle.WriteAt(encoded, 0); err == nil {
-		err = handle.Sync()
-	}
-	if err := errors.Join(err, handle.Close()); err != nil {
-		return err
-	}
-	if err := fileSystem.Rename(path+".tmp", path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(filepath.Dir(path))
+	return locateCacheFile(file.directory.options.FS, file.directory.options.DataDirectory).WriteMessage(contents)
 }
 
 // scheduleWrite saves the catalog within delay, or once the write in progress has ended.

@@ -16,6 +16,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/statefile"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -103,7 +104,7 @@ func Open(options Options) (*Directory, error) {
 	directory.balancer = newBalancer(directory)
 
 	cached, err := directory.cacheFile.read()
-	if errors.Is(err, errDamagedCache) {
+	if errors.Is(err, statefile.ErrDamaged) {
 		options.Logger.Warn("fetching the directory's records again", "error", err)
 	} else if err != nil {
 		return nil, err

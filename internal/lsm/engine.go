@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,7 +90,8 @@ type Recovered struct {
 	Err  error
 }
 
-// Open recovers the trees in options.Directory, and returns them in shard ID order.
+// Open recovers the trees in options.Directory, and returns them in shard ID order. An error that
+// matches ErrCorruption means that the manifest is damaged or missing.
 func Open(options Options) (*Engine, []Recovered, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
@@ -127,6 +129,37 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	return engine, recovered, nil
 }
 
+// RemoveFiles durably empties the directory of an engine that is not open. The manifest goes last,
+// so that Open reports the same damage after a crash.
+func RemoveFiles(options Options) error {
+	names, err := options.FS.List(options.Directory)
+	if err != nil {
+		return err
+	}
+	for _, isManifest := range []bool{false, true} {
+		for _, name := range names {
+			if _, isTable := table.ParseFileName(name); isManifest && name == manifest.FileName || !isManifest && isTable {
+				if err := options.FS.Remove(filepath.Join(options.Directory, name)); err != nil {
+					return err
+				}
+			}
+		}
+		if err := options.FS.SyncDirectory(options.Directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReopenTree replaces the shard's tree with one at its last checkpoint, whose metadata it returns.
+// The shard must have had a tree since Open.
+func (engine *Engine) ReopenTree(shardID identity.ShardID) (_ *Tree, metadata []byte, _ error) {
+	engine.retireTree(shardID)
+	record := engine.manifest.GetCheckpoint(uint64(shardID))
+	tree, err := engine.recoverTree(record)
+	return tree, record.Metadata, err
+}
+
 func (engine *Engine) listFiles() error {
 	names, err := engine.options.FS.List(engine.options.Directory)
 	if err != nil {
@@ -135,7 +168,7 @@ func (engine *Engine) listFiles() error {
 	engine.files.files = map[table.Number]*tableFile{}
 	for _, name := range names {
 		if number, isTable := table.ParseFileName(name); isTable {
-			engine.files.addRecoveredFile(number)
+			engine.files.addRecoveredFile(number, 0)
 		}
 	}
 	if len(engine.files.files) > 0 && !slices.Contains(names, manifest.FileName) {
@@ -144,19 +177,22 @@ func (engine *Engine) listFiles() error {
 	return nil
 }
 
-func (set *fileSet) addRecoveredFile(number table.Number) *tableFile {
+func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Timestamp) *tableFile {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
 	if set.files[number] == nil {
 		set.files[number] = &tableFile{number: number}
 		set.lastNumber = max(set.lastNumber, number)
 	}
-	return set.files[number]
+	file := set.files[number]
+	file.erasedThrough = max(file.erasedThrough, erasedThrough)
+	return file
 }
 
 func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (_ *Tree, err error) {
 	var tables []liveTable
 	for _, reference := range record.Tables {
-		file := engine.files.addRecoveredFile(table.Number(reference.Number))
-		file.erasedThrough = max(file.erasedThrough, hlc.Timestamp(record.ErasedThrough))
+		file := engine.files.addRecoveredFile(table.Number(reference.Number), hlc.Timestamp(record.ErasedThrough))
 		tables = append(tables, liveTable{file: file, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
 	}
 	for _, live := range tables {

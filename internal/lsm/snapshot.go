@@ -130,7 +130,9 @@ type SnapshotWriter struct {
 	previous   table.Entry
 	sequence   uint64
 	isComplete bool
-	err        error
+	// tables are durable once the last chunk is written.
+	tables []liveTable
+	err    error
 }
 
 // NewSnapshotWriter does no I/O. The caller ends the writer with Install or Abort.
@@ -169,8 +171,11 @@ func (writer *SnapshotWriter) decodeChunk(chunk []byte) error {
 		writer.tombstones = append(writer.tombstones, tombstones...)
 		return err
 	case chunkEntries, chunkLastEntries:
-		writer.isComplete = kind == chunkLastEntries
-		return writer.writeEntries(payload)
+		err := writer.writeEntries(payload)
+		if writer.isComplete = kind == chunkLastEntries; err == nil && writer.isComplete {
+			writer.tables, err = writer.builder.finishTable()
+		}
+		return err
 	default:
 		return fmt.Errorf("%w: unknown chunk kind %d", ErrCorruption, kind)
 	}
@@ -193,7 +198,8 @@ func (writer *SnapshotWriter) writeEntries(payload []byte) error {
 }
 
 // Install closes the shard's tree, if any, and atomically replaces its checkpoint, of any replica
-// ID, with the snapshot. It ends the writer, even after an error.
+// ID, with the snapshot. It ends the writer, even after an error. After ENOSPC the previous
+// checkpoint is unchanged, and Engine.ReopenTree opens it.
 func (writer *SnapshotWriter) Install() (*Tree, error) {
 	engine := writer.builder.engine
 	defer engine.tryRemoveObsoleteFiles()
@@ -204,14 +210,10 @@ func (writer *SnapshotWriter) Install() (*Tree, error) {
 	if !writer.isComplete {
 		return nil, fmt.Errorf("install a snapshot of shard %d: the last chunk is missing after %d chunks", writer.spec.ShardID, writer.sequence)
 	}
-	tables, err := writer.builder.finishTable()
-	if err != nil {
-		return nil, err
-	}
 	engine.retireTree(writer.spec.ShardID)
 	change := writer.spec.makeChange(manifestpb.ChangeKind_CHANGE_KIND_REPLACE, writer.builder.gcThreshold)
 	change.Checkpoint.TombstoneBatches = encodeTombstones(writer.tombstones)
-	staged := engine.stageVersion(nil, change, tables, buildIndex(writer.tombstones))
+	staged := engine.stageVersion(nil, change, writer.tables, buildIndex(writer.tombstones))
 	if err := engine.commitVersions(staged); err != nil {
 		return nil, err
 	}

@@ -75,7 +75,8 @@ func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, err
 			return nil, fmt.Errorf("read manifest: format version %d is not supported: expected %d", version, formatVersion)
 		}
 		if err := checkpoints.applyPayload(payload, removals); err != nil {
-			return nil, fmt.Errorf("read manifest: %w: frame at offset %d: %w", table.ErrCorruption, offset, err)
+			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
+			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", offset, err)
 		}
 		offset += frameHeaderBytes + len(payload)
 	}

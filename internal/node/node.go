@@ -116,6 +116,9 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
 		OnFailure: config.OnFailure,
+		HasPeers: func() (bool, error) {
+			return directory.HasPeers(config.FS, config.DataDirectory, config.Identity.NodeID, config.Seed)
+		},
 	}
 	if config.Budgets != nil {
 		options.Budgets = *config.Budgets

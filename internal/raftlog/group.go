@@ -22,10 +22,10 @@ type slot struct {
 // Group is one replica's part of the log. Its methods Entries, Term, FirstIndex and LastIndex
 // follow raft.Storage.
 type Group struct {
-	log      *Log
-	key      GroupKey
-	state    HardState
-	isOpened bool
+	log                      *Log
+	key                      GroupKey
+	state                    HardState
+	isOpened, hasLostEntries bool
 	// slots[i] is the entry at baseIndex+1+i. The entry at baseIndex had baseTerm.
 	baseIndex, baseTerm uint64
 	slots               []slot
@@ -180,6 +180,9 @@ func (group *Group) Remove() {
 
 // GetHardState returns the state of the last Append, durable or not.
 func (group *Group) GetHardState() HardState { return group.state }
+
+// HasLostEntries reports whether OpenGroup found a gap between the checkpoint and the first entry.
+func (group *Group) HasLostEntries() bool { return group.hasLostEntries }
 
 // GetBytes returns the total size of the entries' data.
 func (group *Group) GetBytes() int64 { return group.entryBytes }

@@ -38,6 +38,11 @@ type Options struct {
 	Random  *rand.Rand
 	// OnFailure runs on the loop, once, after an I/O error or a corrupt read. No Sync completes afterwards.
 	OnFailure func(error)
+	// MustExist makes a directory without segments a loss.
+	MustExist bool
+	// OnDataLoss, if not nil, runs in Open when synced batches are known to be missing, before any
+	// file changes. Its error fails Open.
+	OnDataLoss func(cause error) error
 }
 
 // GroupKey identifies one replica's log.
@@ -132,7 +137,7 @@ func (log *Log) OpenGroup(key GroupKey, checkpointIndex, checkpointTerm uint64) 
 	}
 	if checkpointIndex < group.baseIndex {
 		// The log was truncated for a later checkpoint, so the state machine was rolled back.
-		record.State.IsVerified = false
+		record.State.IsVerified, group.hasLostEntries = false, true
 	}
 	record.State.Commit = checkpointIndex
 	group.writeRecord(&record, nil, 0)

@@ -33,6 +33,11 @@ func (log *Log) recoverFiles() error {
 		return err
 	}
 	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
+	if cause := log.findDataLoss(summary); cause != nil && log.options.OnDataLoss != nil {
+		if err := log.options.OnDataLoss(cause); err != nil {
+			return err
+		}
+	}
 	log.checkWitness(summary)
 	if err := log.removeObsoleteFiles(summary.obsoleteNames); err != nil {
 		return err
@@ -80,6 +85,22 @@ func (log *Log) getOrAddSegment(number uint64) *segment {
 		log.segments = append(log.segments, newSegment(log.getActiveSegment().header.Number+1))
 	}
 	return log.getSegment(number)
+}
+
+// findDataLoss returns the proof that synced batches are missing, or nil. A witness of another
+// lineage is no proof: the directory may have run on another machine since.
+func (log *Log) findDataLoss(summary *Summary) error {
+	switch count := len(summary.Segments); {
+	case summary.Corruption != nil:
+		return summary.Corruption
+	case count == 0 && log.options.MustExist:
+		return fmt.Errorf("directory %s has no log segment", log.options.Directory)
+	case count > 0 && log.options.Witness != nil:
+		if lineage, sequence := log.options.Witness.Load(); lineage == summary.Segments[count-1].Lineage && sequence > summary.getLastSequence() {
+			return fmt.Errorf("the log ends with batch %d, but batch %d was synced", summary.getLastSequence(), sequence)
+		}
+	}
+	return nil
 }
 
 // checkWitness starts a new lineage, and clears the IsVerified flags unless the log holds every

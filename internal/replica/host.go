@@ -47,6 +47,12 @@ type Listener interface {
 	OnRemoved(replica *Replica)
 	// OnStorageError reports a failed read or write of the replica's data.
 	OnStorageError(replica *Replica, err error)
+	// OnDataLoss reports that the replica has found acknowledged entries to be missing.
+	OnDataLoss(replica *Replica)
+	// OnVerified reports that the replica holds everything that it ever acknowledged.
+	OnVerified(replica *Replica)
+	// HasLostData reports whether the node has seen a loss since the replica was last verified.
+	HasLostData(replica *Replica) bool
 }
 
 // HostOptions are the node's services.
@@ -140,7 +146,8 @@ func NewHost(options HostOptions) *Host {
 // GetStats returns the counters of all replicas.
 func (host *Host) GetStats() Stats { return host.stats }
 
-// AllowRecovery lets recovery elections proceed without unreachable voters for the given duration.
+// AllowRecovery lets recovery elections proceed without the voters that are unreachable or have
+// lost data, for the given duration.
 func (host *Host) AllowRecovery(duration time.Duration) {
 	host.recoveryDeadline = host.Loop.GetMonotonicTime() + duration
 }

@@ -68,6 +68,8 @@ const (
 	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
 	flagReject                                 // Encodes Raft.Reject.
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
+	flagDataLoss                               // The sender knows that it has lost data, and has not been verified since.
+	flagAcceptsLoss                            // An operator lets the recovery count voters that have lost data.
 )
 
 // Message goes from one replica of a shard to another.

@@ -139,6 +139,8 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	}
 	if replica.verification.isIntact {
 		flags |= flagIntact
+	} else if replica.host.Listener.HasLostData(replica) {
+		flags |= flagDataLoss
 	}
 	if replica.leadership != nil {
 		flags |= flagLeader
@@ -203,7 +205,7 @@ func (replica *Replica) HandleMessage(message *Message) {
 	case KindTermRequest:
 		replica.handleTermRequest(message)
 	case KindRecoveryRequest:
-		replica.startRecoveryElection(message.Term, message.hasFlag(flagForced))
+		replica.startRecoveryElection(message)
 	case KindApplied:
 		replica.handleApplied(message)
 	case KindErased:

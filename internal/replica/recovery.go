@@ -38,7 +38,11 @@ type recoveryState struct {
 	// rejoinTimestamp is that of the winner's Rejoin.
 	rejoinTimestamp hlc.Timestamp
 	startTime       time.Duration
-	isForced        bool
+	// isForced lets the election end without some voters, and acceptsLoss with too few completeVoters.
+	isForced, acceptsLoss bool
+	// completeVoters have voted, and know of no loss of their own. If they are a quorum, one of them
+	// took part in each commit.
+	completeVoters []identity.ReplicaID
 	// votes are withheld from Raft until there are enough.
 	votes []*raftpb.Message
 }
@@ -125,7 +129,12 @@ func (replica *Replica) evaluateProbe() {
 		return
 	}
 	now, host := replica.host.Loop.GetMonotonicTime(), replica.host
-	isForced := now < host.recoveryDeadline || (host.RecoveryTimeout > 0 && now-verification.startTime >= host.RecoveryTimeout)
+	acceptsLoss := now < host.recoveryDeadline
+	isComplete := func(id identity.ReplicaID) bool { return haveFlags(0)(id) && !haveFlags(flagDataLoss)(id) }
+	if !acceptsLoss && !descriptor.HasQuorum(isComplete) {
+		return
+	}
+	isForced := acceptsLoss || (host.RecoveryTimeout > 0 && now-verification.startTime >= host.RecoveryTimeout)
 	if !replica.hasEveryVoter(haveFlags(0)) && (!isForced || !descriptor.HasQuorum(haveFlags(0))) {
 		return
 	}
@@ -150,6 +159,9 @@ func (replica *Replica) evaluateProbe() {
 	if isForced {
 		request.flags = flagForced
 	}
+	if acceptsLoss {
+		request.flags |= flagAcceptsLoss
+	}
 	replica.sendMessage(best.id, &request)
 }
 
@@ -169,9 +181,9 @@ func (replica *Replica) joinRecoveryElection(candidate identity.ReplicaID, term 
 		candidateBoot: replica.host.Transport.GetBootID(candidate.GetNode()), startTime: replica.host.Loop.GetMonotonicTime()}
 }
 
-// startRecoveryElection campaigns for a term above highestTerm, the highest among the voters.
-func (replica *Replica) startRecoveryElection(highestTerm uint64, isForced bool) {
-	recovery := &replica.verification.recovery
+// startRecoveryElection campaigns for a term above the request's, the highest among the voters.
+func (replica *Replica) startRecoveryElection(request *Message) {
+	recovery, highestTerm := &replica.verification.recovery, request.Term
 	isRecent := recovery.term != 0 &&
 		replica.host.Loop.GetMonotonicTime()-recovery.startTime < replica.scaleElectionTimeout(2*recoveryElectionTimeout, replica.election.recoveryCount-1)
 	if isRecent || replica.hardState.Term > highestTerm || replica.leadership != nil {
@@ -184,7 +196,10 @@ func (replica *Replica) startRecoveryElection(highestTerm uint64, isForced bool)
 	if status := replica.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
 		replica.host.stats.RecoveryElections++
 		replica.joinRecoveryElection(replica.id, status.GetTerm())
-		replica.verification.recovery.isForced = isForced
+		recovery.isForced, recovery.acceptsLoss = request.hasFlag(flagForced), request.hasFlag(flagAcceptsLoss)
+		if !replica.host.Listener.HasLostData(replica) {
+			recovery.completeVoters = append(recovery.completeVoters, replica.id)
+		}
 	}
 	replica.processReady()
 }
@@ -214,10 +229,21 @@ func (replica *Replica) handleRecoveryVote(message *Message) {
 	}
 	if !replica.hasRecoveryVote(message.From) {
 		recovery.votes = append(recovery.votes, message.Raft)
+		if !message.hasFlag(flagDataLoss) {
+			recovery.completeVoters = append(recovery.completeVoters, message.From)
+		}
 	}
-	if replica.hasEveryVoter(replica.hasRecoveryVote) {
+	if replica.hasEveryVoter(replica.hasRecoveryVote) && replica.hasRecoveryQuorum() {
 		replica.releaseRecoveryVotes()
 	}
+}
+
+// hasRecoveryQuorum reports whether the votes that count in this recovery election are a quorum.
+func (replica *Replica) hasRecoveryQuorum() bool {
+	recovery := &replica.verification.recovery
+	return replica.getElectorate().HasQuorum(func(id identity.ReplicaID) bool {
+		return slices.Contains(recovery.completeVoters, id) || recovery.acceptsLoss && replica.hasRecoveryVote(id)
+	})
 }
 
 func (replica *Replica) hasRecoveryVote(id identity.ReplicaID) bool {
@@ -227,7 +253,7 @@ func (replica *Replica) hasRecoveryVote(id identity.ReplicaID) bool {
 func (replica *Replica) tickRecoveryElection(now time.Duration) {
 	recovery := &replica.verification.recovery
 	if recovery.isForced && !recovery.hasWinner && now-recovery.startTime >= replica.scaleElectionTimeout(recoveryElectionTimeout, 0) &&
-		replica.getElectorate().HasQuorum(replica.hasRecoveryVote) {
+		replica.hasRecoveryQuorum() {
 		replica.logger.Warn("recovering without all voters; writes that only the missing voters hold are lost", "term", recovery.term)
 		recovery.isForced = false
 		replica.releaseRecoveryVotes()

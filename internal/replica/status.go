@@ -14,6 +14,8 @@ type Status struct {
 	Leader                         identity.NodeID
 	Term                           uint64
 	IsLeader, IsVerified, IsIntact bool
+	// HasLostData is set from a known loss of acknowledged data until the replica is verified.
+	HasLostData bool
 	// WaitReason says why the replica does not serve. It is empty if it does.
 	WaitReason                                            string
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
@@ -35,6 +37,7 @@ func (replica *Replica) GetStatus() Status {
 		IsLeader: replica.leadership != nil, IsVerified: replica.verification.isVerified, IsIntact: replica.verification.isIntact,
 		WaitReason: replica.getWaitReason(), LastIndex: replica.getLastIndex(), CommitIndex: replica.hardState.Commit,
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
+		HasLostData: replica.getStatusFlags()&flagDataLoss != 0,
 	}
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
@@ -53,6 +56,9 @@ func (replica *Replica) getWaitReason() string {
 		return ""
 	case verification.admission.minTerm != 0 || verification.recovery.hasWinner:
 		return "catching up after a restart"
+	}
+	if replica.getStatusFlags()&flagDataLoss != 0 {
+		return "has lost data, to corruption or an old copy of its disk; waiting for a leader or for voters that have not"
 	}
 	var missingNodes []identity.NodeID
 	for _, peer := range replica.state.Descriptor.Replicas {

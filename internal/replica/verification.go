@@ -138,6 +138,7 @@ func (replica *Replica) becomeVerified() {
 	if replica.isClosed {
 		return
 	}
+	replica.host.Listener.OnVerified(replica)
 	replica.persistVerification()
 	if replica.leadership != nil {
 		return
@@ -287,6 +288,7 @@ func (replica *Replica) handleAdmission(message *Message) {
 		verification.admission.minTerm, verification.admission.staleTerm = message.Term+1, message.Term
 		verification.isIntact = false
 		replica.persistVerification()
+		replica.host.Listener.OnDataLoss(replica)
 		replica.sendMessage(message.From, &Message{Kind: KindTermRequest, Term: message.Term})
 	}
 	replica.checkVerification()

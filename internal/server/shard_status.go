@@ -88,6 +88,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 		if !report.IsVerified {
 			shard.UnverifiedNodeIds = append(shard.UnverifiedNodeIds, uint32(nodeID))
 		}
+		if report.HasLostData {
+			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
+		}
 		if report.IsLeader && report.Route.Term >= route.Term {
 			shard.Route.LeaderNodeId = uint32(nodeID)
 		}
@@ -102,7 +105,8 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	isVerified := func(id identity.ReplicaID) bool { return reports[id.GetNode()].GetIsVerified() }
 	hasQuorum := descriptor.HasQuorum(isPresent)
 	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
-	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && len(shard.MissingNodeIds) > 0 && !descriptor.HasQuorum(isVerified)
+	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !reports[id.GetNode()].GetHasLostData() })
+	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
 	if shard.IsAvailable {
 		shard.ToleratedFailureCount = countToleratedFailures(descriptor, isVerified)
 	}
@@ -113,6 +117,8 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
 	case !hasQuorum:
 		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
+	case shard.NeedsRecovery && hasLostQuorum:
+		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and an election needs 'tidemark recover'")
 	case shard.NeedsRecovery:
 		reasons = append(reasons, "too few voters can prove that their disks are current, so an election needs every voter, or 'tidemark recover'")
 	case !shard.IsAvailable:
@@ -122,6 +128,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	}
 	if len(shard.MissingNodeIds) > 0 {
 		reasons = append(reasons, "missing on "+formatNodes(shard.MissingNodeIds))
+	}
+	if len(shard.DataLossNodeIds) > 0 {
+		reasons = append(reasons, "data lost on "+formatNodes(shard.DataLossNodeIds))
 	}
 	if len(shard.UnverifiedNodeIds) > 0 {
 		reasons = append(reasons, "not yet verified on "+formatNodes(shard.UnverifiedNodeIds))

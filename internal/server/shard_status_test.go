@@ -21,11 +21,13 @@ func newDescriptor(id uint64, start, end, roles string) *pb.ShardDescriptor {
 	return descriptor
 }
 
-// newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, a Stale leader, or - for no answer.
+// newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, Damaged, a Stale leader,
+// or - for no answer.
 func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeStatus) {
 	for index, state := range states {
 		node := &pb.NodeStatus{NodeId: uint32(index + 1)}
-		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: descriptor, Term: 7}, IsLeader: state == 'L' || state == 'S', IsVerified: state != 'U'}
+		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: descriptor, Term: 7}, IsLeader: state == 'L' || state == 'S',
+			IsVerified: state != 'U' && state != 'D', HasLostData: state == 'D'}
 		if state == 'S' {
 			replica.Route.Term = 6
 		}
@@ -51,6 +53,8 @@ func TestShardAvailability(t *testing.T) {
 		{"VVVVV", "SFFFF", false, false, 0, "no leader yet"},
 		{"VVVVV", "UUUUU", false, false, 0, "no leader yet"},
 		{"VVVVV", "UUFF-", false, true, 0, "tidemark recover"},
+		{"VVVVV", "DDUUU", false, false, 0, "no leader yet; data lost on nodes 1, 2"},
+		{"VVVVV", "DDDFF", false, true, 0, "may be gone, and an election needs 'tidemark recover'; data lost on nodes 1, 2, 3"},
 		{"VVVVV", "UU---", false, false, 0, "no quorum"},
 		{"VVVVVL", "LFFFF-", true, false, 2, ""},
 		{"VVVVOI", "LFFF-F", true, false, 1, "missing on node 5"},

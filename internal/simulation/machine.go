@@ -205,10 +205,8 @@ func (machine *machine) start() {
 	case machine.process != process:
 	case err != nil:
 		machine.handleFatalError(err)
-		// An operator replaces a disk from which the node cannot start.
-		if machine.isCorrupt && !isInjected(err) {
-			cluster.counts["corruption prevented a start"]++
-			machine.replaceDisk()
+		if !isInjected(err) {
+			cluster.reportFailure("node %d cannot start: %v", machine.id, err)
 		}
 	default:
 		machine.node, machine.isFounding = started, false

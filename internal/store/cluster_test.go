@@ -37,6 +37,7 @@ type testNode struct {
 	process    *simenv.Process
 	liveness   *liveness.Monitor
 	store      *Store
+	isAlone    bool
 }
 
 func startTestCluster(t *testing.T, nodeCount int) *testCluster {
@@ -60,6 +61,10 @@ func startTestCluster(t *testing.T, nodeCount int) *testCluster {
 }
 
 func (cluster *testCluster) startNode(node *testNode, initialShards ...*pb.ShardDescriptor) {
+	require.NoError(cluster.t, cluster.tryStartNode(node, initialShards...))
+}
+
+func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.ShardDescriptor) error {
 	process := cluster.world.StartProcess()
 	clock := hlc.NewClock(process, 500*time.Millisecond)
 	network := process.NewTransport(node.id, "", clock)
@@ -77,9 +82,10 @@ func (cluster *testCluster) startNode(node *testNode, initialShards ...*pb.Shard
 		Endpoint: rpc.NewEndpoint(rpc.Options{NodeID: node.id, Loop: process, Transport: network, Liveness: monitor}),
 		Witness:  node.witness, Random: cluster.world.NewRandom(), Logger: logger,
 		OnFailure: func(err error) { cluster.t.Fatalf("node %d failed: %v", node.id, err) },
+		HasPeers:  func() (bool, error) { return !node.isAlone, nil },
 	})
-	require.NoError(cluster.t, err)
 	node.process, node.liveness, node.store = process, monitor, opened
+	return err
 }
 
 // kill ends the node's process, and leaves its disk and witness.

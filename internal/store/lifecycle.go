@@ -50,6 +50,9 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			store.fail(err)
 			return
 		}
+		if !store.loss.isAffected(parentShard.id) {
+			store.loss.markComplete(local.id)
+		}
 		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
 		if !parent.IsLeader() {
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
@@ -73,17 +76,6 @@ func (store *Store) stopReplica(local *localShard, done func()) {
 	}
 	stopped.Close(func() {
 		stopped.GetMachine().GetTree().Close()
-		done()
-	})
-}
-
-// discardReplica stops the shard's replica and drops its log records.
-func (store *Store) discardReplica(local *localShard, done func()) {
-	discarded := local.replica
-	store.stopReplica(local, func() {
-		if discarded != nil {
-			discarded.GetLogGroup().Remove()
-		}
 		done()
 	})
 }
@@ -135,7 +127,13 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	store.stats.CorruptReplicas++
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.peers = err, failed.GetState().Descriptor.Replicas
-	store.discardReplica(local, func() { local.isBusy = false })
+	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
+	store.stopReplica(local, func() {
+		store.recordShardLoss(local.id, func() {
+			failed.GetLogGroup().Remove()
+			local.isBusy = false
+		})
+	})
 }
 
 // requestRepairs tells the peers of each corrupt replica that it is missing. The leader of an idle

@@ -46,6 +46,7 @@ func (store *Store) runMaintenance() {
 		store.sweepReplicas(now)
 	}
 	store.reclaimFiles()
+	store.saveLossRecord()
 	store.enforceBudgets()
 }
 

@@ -88,3 +88,15 @@ func (store listener) OnRemoved(removed *replica.Replica) {
 func (store listener) OnStorageError(failed *replica.Replica, err error) {
 	store.handleStorageError(failed, err)
 }
+
+func (store listener) HasLostData(local *replica.Replica) bool {
+	return store.loss.isAffected(local.GetShardID())
+}
+
+func (store listener) OnDataLoss(local *replica.Replica) {
+	store.recordShardLoss(local.GetShardID(), func() {})
+}
+
+func (store listener) OnVerified(verified *replica.Replica) {
+	store.loss.markComplete(verified.GetShardID())
+}

@@ -175,6 +175,6 @@ func (store *Store) TransferLeader(id identity.ShardID, node identity.NodeID) *p
 	return target.TransferLeadership(node)
 }
 
-// AllowRecovery lets recovery elections proceed without unreachable voters for the given duration.
-// Writes that only those voters hold are lost.
+// AllowRecovery lets recovery elections proceed without the voters that are unreachable or have lost
+// data, for the given duration. Writes that only those voters hold are lost.
 func (store *Store) AllowRecovery(duration time.Duration) { store.host.AllowRecovery(duration) }

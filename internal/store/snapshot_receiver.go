@@ -54,6 +54,9 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 	store.runTask(env.TaskFlush, func() error { return snapshot.writer.WriteChunk(chunk.Data) }, func(err error) {
 		switch {
 		case err != nil:
+			if errors.Is(err, syscall.EIO) {
+				store.fail(err)
+			}
 			store.abortSnapshot(snapshot)
 			respond(makeRefusal("write the snapshot: %v", err))
 		case chunk.IsLast:
@@ -145,21 +148,37 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 	previous := local.replica
 	store.stopReplica(local, func() {
 		var machine *shard.Machine
-		store.runTask(env.TaskFlush, func() error {
-			tree, err := snapshot.writer.Install()
-			if err == nil {
-				machine, err = shard.Open(tree, snapshot.spec.Metadata)
+		var installErr error
+		store.runTask(env.TaskFlush, func() (err error) {
+			var tree *lsm.Tree
+			metadata := snapshot.spec.Metadata
+			if tree, installErr = snapshot.writer.Install(); installErr != nil {
+				if !errors.Is(installErr, syscall.ENOSPC) {
+					return installErr
+				}
+				if previous == nil {
+					return nil
+				}
+				if tree, metadata, err = store.engine.ReopenTree(local.id); err != nil {
+					return err
+				}
 			}
+			machine, err = shard.Open(tree, metadata)
 			return err
 		}, func(err error) {
 			delete(store.incoming, local.id)
-			local.isBusy = false
-			if err == nil {
+			if err == nil && machine != nil {
 				_, err = store.openReplica(machine)
 			}
 			if err != nil {
-				store.handleInstallError(local, previous, err)
-				respond(makeRefusal("install the snapshot: %v", err))
+				// The shard stays busy, and its log records stay for the next start.
+				store.fail(fmt.Errorf("install a snapshot of shard %d: %w", local.id, err))
+				return
+			}
+			local.isBusy = false
+			if installErr != nil {
+				store.restoreShard(local)
+				respond(makeRefusal("install the snapshot: %v", installErr))
 				return
 			}
 			var verification replica.Verification
@@ -173,13 +192,12 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 	})
 }
 
-// handleInstallError leaves the shard waiting for another snapshot, if that can succeed.
-func (store *Store) handleInstallError(local *localShard, previous *replica.Replica, err error) {
-	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, lsm.ErrCorruption) {
-		store.fail(fmt.Errorf("install a snapshot of shard %d: %w", local.id, err))
-	}
-	local.corruption = err
-	if previous != nil {
-		previous.GetLogGroup().Remove()
+// restoreShard undoes an installation that found the disk full. A replica that was stopped for it
+// continues from its own checkpoint and log, as after a restart.
+func (store *Store) restoreShard(local *localShard) {
+	if local.replica != nil {
+		store.startReplica(local, local.replica.GetStartupVerification(), childCampaignDelay)
+	} else if local.corruption == nil {
+		store.releaseShard(local)
 	}
 }

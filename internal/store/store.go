@@ -58,6 +58,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// OnFailure reports an error after which the node must stop, such as a failed fsync.
 	OnFailure func(error)
+	// HasPeers reports whether the cluster has another node. Without one, Open discards no table.
+	HasPeers func() (bool, error)
 }
 
 // Store is the set of replicas on one node.
@@ -74,6 +76,7 @@ type Store struct {
 	// hasForgottenShards is set if the log had records of a shard with no checkpoint at startup. The
 	// manifest was then rolled back, and a split may create that shard again without its votes.
 	hasForgottenShards bool
+	loss               lossRecord
 	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
 	earlyVotes map[identity.ShardID]replica.Message
 
@@ -113,24 +116,21 @@ func Open(options Options) (*Store, error) {
 		earlyVotes: make(map[identity.ShardID]replica.Message),
 		incoming:   make(map[identity.ShardID]*incomingSnapshot),
 	}
-	var err error
+	if err := store.loss.loadFile(options.FS, options.DataDirectory); err != nil {
+		return nil, err
+	}
+	recovered, err := store.openEngine()
+	if err != nil {
+		return nil, err
+	}
 	store.log, err = raftlog.Open(raftlog.Options{
 		FS: options.FS, Directory: filepath.Join(options.DataDirectory, "log"), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
+		MustExist: len(recovered) > 0, OnDataLoss: store.recordNodeLoss,
 	})
 	if err != nil {
-		return nil, err
-	}
-	if corruption := store.log.GetStats().Corruption; corruption != nil {
-		options.Logger.Error("the log is corrupt; its later entries are fetched from peers", "error", corruption)
-	}
-	var recovered []lsm.Recovered
-	store.engine, recovered, err = lsm.Open(lsm.Options{
-		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"), BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
-	})
-	if err != nil {
-		return nil, errors.Join(err, store.log.Close())
+		return nil, errors.Join(err, store.engine.Close())
 	}
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
@@ -170,6 +170,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 	for _, found := range recovered {
 		if found.Err != nil {
 			store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", found.Err)
+			store.stats.CorruptReplicas++
 			store.reserveShard(found.ShardID, found.ReplicaID, found.Span).corruption = found.Err
 			continue
 		}
@@ -194,6 +195,17 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 	store.hasForgottenShards = slices.ContainsFunc(store.log.FinishRecovery(), func(key raftlog.GroupKey) bool {
 		return store.shardsByID[key.ShardID] == nil && !store.engine.IsRemoved(key.ShardID, key.ReplicaID)
 	})
+	if store.hasForgottenShards {
+		return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
+	}
+	for local := range store.listShards() {
+		if local.replica == nil || local.replica.GetLogGroup().HasLostEntries() {
+			store.markShardLoss(local.id)
+		}
+	}
+	if store.loss.isChanged {
+		return store.loss.file.WriteMessage(store.loss.takeContents())
+	}
 	return nil
 }
 
@@ -280,6 +292,7 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 
 func (store *Store) releaseShard(local *localShard) {
 	delete(store.shardsByID, local.id)
+	delete(store.loss.completeShards, local.id)
 	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
 }
 

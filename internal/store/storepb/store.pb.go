@@ -172,6 +172,52 @@ func (x *SnapshotReply) GetIsComplete() bool {
 	return false
 }
 
+// DataLoss is the file "data-loss", which exists once a node has lost data.
+type DataLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards whose replica on this node has lost nothing, or has been verified since.
+	CompleteShardIds []uint64 `protobuf:"varint,1,rep,packed,name=complete_shard_ids,json=completeShardIds,proto3" json:"complete_shard_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DataLoss) Reset() {
+	*x = DataLoss{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DataLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DataLoss) ProtoMessage() {}
+
+func (x *DataLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DataLoss.ProtoReflect.Descriptor instead.
+func (*DataLoss) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DataLoss) GetCompleteShardIds() []uint64 {
+	if x != nil {
+		return x.CompleteShardIds
+	}
+	return nil
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
@@ -189,7 +235,9 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isCompleteB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"isComplete\"8\n" +
+	"\bDataLoss\x12,\n" +
+	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIdsB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -203,10 +251,11 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil), // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil), // 1: tidemark.store.v1.SnapshotReply
+	(*DataLoss)(nil),      // 2: tidemark.store.v1.DataLoss
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -227,7 +276,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
