@@ -146,9 +146,9 @@ func (app *app) printWorkloadProgress(progress workload.Progress) {
 	if progress.IsWarmUp {
 		phase = "warm-up"
 	}
-	app.printProgress("%s %4.0fs: %9s rows/s, write p99 %6.1f ms, read p99 %6.1f ms, %4.1f rows/read, %d errors, %d violations",
-		phase, progress.Elapsed.Seconds(), formatRate(progress.RowsPerSecond), progress.WriteP99Ms, progress.ReadP99Ms,
-		progress.RowsPerRead, progress.ErrorCount, progress.ViolationCount)
+	app.printProgress("%s %s %4.0fs: %9s rows/s, write p99 %6.1f ms, longest %6.1f ms, read p99 %6.1f ms, %4.1f rows/read, %d errors, %d violations",
+		time.Now().UTC().Format(time.TimeOnly+"Z"), phase, progress.Elapsed.Seconds(), formatRate(progress.RowsPerSecond),
+		progress.WriteP99Ms, progress.LongestWriteMs, progress.ReadP99Ms, progress.RowsPerRead, progress.ErrorCount, progress.ViolationCount)
 }
 
 func printWorkloadReport(writer io.Writer, report *workload.Report) {
