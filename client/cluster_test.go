@@ -147,7 +147,7 @@ func TestLongScanCrossesShardsInBothDirections(t *testing.T) {
 	for index := range 10_000 {
 		if key := fmt.Sprintf("m/%04d", index); key < "m/4" || key >= "m/45" { // One shard stays empty.
 			keys = append(keys, key)
-			batch.Put([]byte(key), make([]byte, 600/valueSizeDivisor))
+			batch.Put([]byte(key), make([]byte, 600))
 		}
 	}
 	_, err := db.Write(t.Context(), &batch)
@@ -189,7 +189,7 @@ func TestLargestBatchCrossesShards(t *testing.T) {
 	db := dialWithLongTimeout(t)
 	defer db.Close()
 	keys := []string{"a/large", "z/large/1", "z/large/2", "z/large/3"}
-	value := make([]byte, pb.MaxValueBytes/valueSizeDivisor-32)
+	value := make([]byte, pb.MaxValueBytes-32)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 	var batch client.Batch
 	for _, key := range keys {

@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Log syncs on {{ $labels.instance }} often take longer than 500 ms."
+      - alert: TidemarkNodeLagging
+        expr: avg_over_time(tidemark_replication_lag_seconds[10m]) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slower than the write load."
       - alert: TidemarkCorruption
         expr: tidemark_corrupt_replicas_total > 0
         labels: {severity: warning}

@@ -101,10 +101,12 @@ type NodeStatus struct {
 	DiskAvailableBytes uint64 `protobuf:"varint,18,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
 	// The node's metrics, named as on /metrics without the prefix "tidemark_". Label values follow
 	// the name, each after a colon.
-	Counters      map[string]float64 `protobuf:"bytes,19,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	Replicas      []*ReplicaStatus   `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters map[string]float64 `protobuf:"bytes,19,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Replicas []*ReplicaStatus   `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The highest lag_nanoseconds of its replicas.
+	LagNanoseconds uint64 `protobuf:"varint,21,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -277,6 +279,13 @@ func (x *NodeStatus) GetReplicas() []*ReplicaStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetLagNanoseconds() uint64 {
+	if x != nil {
+		return x.LagNanoseconds
+	}
+	return 0
+}
+
 type ReplicaStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Route    *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -290,9 +299,11 @@ type ReplicaStatus struct {
 	// Requests served since the process started.
 	RequestCount uint64 `protobuf:"varint,7,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The replica knows that it has lost acknowledged data, and has not been verified since.
-	HasLostData   bool `protobuf:"varint,8,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostData bool `protobuf:"varint,8,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	// How long the replica takes to apply a committed entry, or zero if that is less than a second.
+	LagNanoseconds uint64 `protobuf:"varint,9,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -379,6 +390,13 @@ func (x *ReplicaStatus) GetHasLostData() bool {
 		return x.HasLostData
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetLagNanoseconds() uint64 {
+	if x != nil {
+		return x.LagNanoseconds
+	}
+	return 0
 }
 
 type GetClusterStatusRequest struct {
@@ -573,8 +591,10 @@ type ShardStatus struct {
 	RequestCount uint64 `protobuf:"varint,9,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	// The unverified voters that know that they have lost acknowledged data.
 	DataLossNodeIds []uint32 `protobuf:"varint,10,rep,packed,name=data_loss_node_ids,json=dataLossNodeIds,proto3" json:"data_loss_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Verified voters that apply entries a second or more after their commit.
+	LaggingNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -673,6 +693,13 @@ func (x *ShardStatus) GetRequestCount() uint64 {
 func (x *ShardStatus) GetDataLossNodeIds() []uint32 {
 	if x != nil {
 		return x.DataLossNodeIds
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetLaggingNodeIds() []uint32 {
+	if x != nil {
+		return x.LaggingNodeIds
 	}
 	return nil
 }
@@ -1292,7 +1319,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\x9e\x06\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xc7\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1317,10 +1344,11 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x11 \x01(\x04R\x0ediskTotalBytes\x120\n" +
 	"\x14disk_available_bytes\x18\x12 \x01(\x04R\x12diskAvailableBytes\x12A\n" +
 	"\bcounters\x18\x13 \x03(\v2%.tidemark.v1.NodeStatus.CountersEntryR\bcounters\x126\n" +
-	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x1a;\n" +
+	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x12'\n" +
+	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xa9\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd2\x02\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1331,7 +1359,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rrequest_count\x18\a \x01(\x04R\frequestCount\x12\"\n" +
-	"\rhas_lost_data\x18\b \x01(\bR\vhasLostData\"z\n" +
+	"\rhas_lost_data\x18\b \x01(\bR\vhasLostData\x12'\n" +
+	"\x0flag_nanoseconds\x18\t \x01(\x04R\x0elagNanoseconds\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
 	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd5\x03\n" +
@@ -1348,7 +1377,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\rR\x06nodeId\"\xaa\x03\n" +
+	" \x01(\rR\x06nodeId\"\xd4\x03\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1360,7 +1389,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\b \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12+\n" +
 	"\x12data_loss_node_ids\x18\n" +
-	" \x03(\rR\x0fdataLossNodeIds\"]\n" +
+	" \x03(\rR\x0fdataLossNodeIds\x12(\n" +
+	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\"]\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb4\x01\n" +

@@ -1,6 +1,8 @@
 package tidemarkpb
 
 import (
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -42,6 +44,8 @@ func (node *NodeStatus) DescribeState() string {
 		return node.LeadRestriction
 	case !node.IsReady:
 		return "catching up"
+	case node.LagNanoseconds != 0:
+		return "lagging by " + time.Duration(node.LagNanoseconds).Round(time.Second).String()
 	}
 	return "up"
 }

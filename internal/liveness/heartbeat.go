@@ -17,7 +17,7 @@ const (
 	RestrictionDraining                            // An operator is stopping or removing the node.
 )
 
-const heartbeatBytes = 42
+const heartbeatBytes = 58
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -32,6 +32,8 @@ type heartbeat struct {
 	echoTime, holdDelay time.Duration
 	// silence is holdDelay without the time for which the sender was paused.
 	silence time.Duration
+	// stall is the longest recent delay of the sender's loop, and syncDelay its Options.GetSyncDelay.
+	stall, syncDelay time.Duration
 }
 
 func (message heartbeat) appendEncoded(buffer []byte) []byte {
@@ -41,7 +43,7 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	}
 	buffer = append(buffer, flags, byte(message.restrictions))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
-	for _, value := range [...]time.Duration{message.sendTime, message.echoTime, message.holdDelay, message.silence} {
+	for _, value := range [...]time.Duration{message.sendTime, message.echoTime, message.holdDelay, message.silence, message.stall, message.syncDelay} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
 	}
 	return buffer
@@ -60,6 +62,8 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		echoTime:     readDuration(18),
 		holdDelay:    readDuration(26),
 		silence:      readDuration(34),
+		stall:        readDuration(42),
+		syncDelay:    readDuration(50),
 	}
 	return message, message.silence >= 0
 }

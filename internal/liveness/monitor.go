@@ -20,7 +20,8 @@ import (
 const (
 	// HeartbeatInterval is the time between heartbeats to a watched peer.
 	HeartbeatInterval = 100 * time.Millisecond
-	// Timeout is the silence after which a peer is down, and the longest acceptable log sync.
+	// Timeout is the silence after which a peer is down, and the longest acceptable log sync, unless
+	// most nodes are that slow.
 	Timeout = 500 * time.Millisecond
 
 	// distantPast is an active time that is older than every timeout.
@@ -57,6 +58,8 @@ type Stats struct {
 	DownEventCount uint64
 	// PausedTime is the total time by which the loop ran the monitor's timer late.
 	PausedTime time.Duration
+	// Timeout is the current timeout, and CommonStall the result of GetCommonStall.
+	Timeout, CommonStall time.Duration
 	// ClockOffset is the local wall time minus the median.
 	ClockOffset  time.Duration
 	Restrictions Restriction
@@ -75,6 +78,8 @@ type peer struct {
 	// Both are valid if hasEcho.
 	echoTime, arrivalTime time.Duration
 	hasEcho               bool
+	// stall and syncDelay are those of the last heartbeat.
+	stall, syncDelay time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
 	wallOrigin hlc.Timestamp
 }
@@ -87,9 +92,13 @@ type Monitor struct {
 	subscribers  []func(identity.NodeID, Event)
 	restrictions Restriction
 	nextTickTime time.Duration
+	hasTicked    bool
+	stall        recentMaximum
+	syncDelay    time.Duration
 	stats        Stats
 	buffer       []byte
 	wallTimes    []hlc.Timestamp
+	durations    []time.Duration
 }
 
 // New starts a monitor and registers it on transport.ChannelLiveness.
@@ -97,7 +106,7 @@ func New(options Options) *Monitor {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
-	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}}
+	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}, stats: Stats{Timeout: Timeout}}
 	options.Transport.Register(transport.ChannelLiveness, monitor.receiveHeartbeat)
 	options.Transport.SubscribeDisconnect(monitor.handleDisconnect)
 	monitor.scheduleTick()
@@ -209,8 +218,16 @@ func (monitor *Monitor) scheduleTick() {
 }
 
 func (monitor *Monitor) runTick() {
-	monitor.stats.PausedTime += max(0, monitor.options.Loop.GetMonotonicTime()-monitor.nextTickTime)
+	now := monitor.options.Loop.GetMonotonicTime()
+	stall := max(0, now-monitor.nextTickTime)
+	monitor.stats.PausedTime += stall
 	monitor.scheduleTick()
+	// The first tick also waits for the node's recovery.
+	if monitor.hasTicked {
+		monitor.stall.addSample(stall, now)
+	}
+	monitor.hasTicked = true
+	monitor.updateTimeout()
 	for _, state := range monitor.sortedPeers {
 		if state.watchCount > 0 && !monitor.isResponsive(state) {
 			monitor.setLive(state, false)
@@ -221,7 +238,10 @@ func (monitor *Monitor) runTick() {
 	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
 		restrictions |= RestrictionClockOffset
 	}
-	if monitor.options.GetSyncDelay != nil && monitor.options.GetSyncDelay() > Timeout {
+	if monitor.options.GetSyncDelay != nil {
+		monitor.syncDelay = monitor.options.GetSyncDelay()
+	}
+	if monitor.syncDelay > monitor.stats.Timeout {
 		restrictions |= RestrictionDiskStalled
 	}
 	monitor.setRestrictions(restrictions)
@@ -232,7 +252,7 @@ func (monitor *Monitor) runTick() {
 // for which the peer may hold a confirmation.
 func (monitor *Monitor) isResponsive(state *peer) bool {
 	now := monitor.getActiveTime() + HeartbeatInterval/2
-	return now-state.heardAt < Timeout && now-state.confirmedAt < Timeout+HeartbeatInterval
+	return now-state.heardAt < monitor.stats.Timeout && now-state.confirmedAt < monitor.stats.Timeout+HeartbeatInterval
 }
 
 // updateClockReference takes the median of the own and the peers' wall times. A peer that is down
@@ -311,6 +331,8 @@ func (monitor *Monitor) sendHeartbeat(state *peer, isPeriodic bool) {
 		sendTime:     monitor.options.Loop.GetMonotonicTime(),
 		holdDelay:    -1,
 		silence:      -distantPast,
+		stall:        monitor.stall.value,
+		syncDelay:    monitor.syncDelay,
 	}
 	if state.hasEcho {
 		message.echoTime, message.holdDelay = state.echoTime, message.sendTime-state.arrivalTime
@@ -339,16 +361,10 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
 	haveRestrictionsChanged := state.restrictions != message.restrictions
 	state.bootID, state.restrictions = bootID, message.restrictions
+	state.stall, state.syncDelay = min(message.stall, maxStall), min(message.syncDelay, maxStall)
 	state.heardAt, state.confirmedAt = now, max(state.confirmedAt, now-message.silence)
 	state.hasEcho, state.echoTime, state.arrivalTime = true, message.sendTime, arrivalTime
-	// The estimate's error is at most half of the round trip.
-	roundTrip := arrivalTime - message.echoTime - message.holdDelay
-	if message.holdDelay >= 0 && roundTrip >= 0 && roundTrip <= monitor.options.Clock.GetMaxOffset()/2 {
-		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
-		if !monitor.options.Clock.HasReference() {
-			monitor.updateClockReference()
-		}
-	}
+	monitor.estimateClock(state, message, arrivalTime)
 	if wasSilent {
 		monitor.sendHeartbeat(state, false)
 	}
@@ -356,9 +372,28 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	if hasRestarted {
 		monitor.publishEvent(from, EventRestarted)
 	}
-	if !state.isLive && message.silence < Timeout {
+	if !state.isLive && message.silence < monitor.stats.Timeout {
 		monitor.setLive(state, true)
 	} else if state.isLive && haveRestrictionsChanged {
 		monitor.publishEvent(from, EventEligibility)
+	}
+}
+
+// estimateClock takes the peer's wall time from a heartbeat, with an error of at most half of the
+// round trip. Starved nodes may have no short round trip, and stamp nothing without an estimate. So
+// the first one may be the time nearest to the own clock that a round trip with stalls permits.
+func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTime time.Duration) {
+	roundTrip, maxRoundTrip := arrivalTime-message.echoTime-message.holdDelay, monitor.options.Clock.GetMaxOffset()/2
+	switch {
+	case message.holdDelay < 0 || roundTrip < 0:
+		return
+	case roundTrip <= maxRoundTrip:
+		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
+	case state.wallOrigin == 0 && roundTrip <= maxRoundTrip+monitor.stall.value+state.stall:
+		wallTime := hlc.FromTime(monitor.options.Loop.GetWallTime())
+		state.wallOrigin = min(max(wallTime, message.wallTime), message.wallTime.Add(roundTrip)).Add(-arrivalTime)
+	}
+	if !monitor.options.Clock.HasReference() {
+		monitor.updateClockReference()
 	}
 }

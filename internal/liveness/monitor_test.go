@@ -118,6 +118,28 @@ func TestPausedNodeDoesNotBlameItsPeers(t *testing.T) {
 	})
 }
 
+func TestTimeoutGrowsOnlyWhileThreeNodesStall(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		stallNode := func(id identity.NodeID) (wasDown bool) {
+			nodes[id].process.Pause()
+			world.RunFor(time.Second)
+			wasDown = !nodes[1].IsLive(id)
+			nodes[id].process.Resume()
+			world.RunFor(3 * HeartbeatInterval)
+			return wasDown
+		}
+		stallNode(1)
+		require.True(t, stallNode(2))
+		require.False(t, nodes[5].IsStable(2))
+		require.True(t, stallNode(3))
+		require.False(t, stallNode(2))
+		require.Equal(t, Timeout, nodes[5].GetStats().Timeout, "a node that does not stall")
+		world.RunFor(maxStallLifetime)
+		require.True(t, nodes[5].IsStable(2))
+		require.True(t, stallNode(2))
+	})
+}
+
 func TestPeerThatDoesNotWatchStillReplies(t *testing.T) {
 	runSeeds(t, 2, func(t *testing.T, world *simenv.World, nodes []*testNode) {
 		nodes[2].Watch(1)

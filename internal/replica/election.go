@@ -69,10 +69,17 @@ func (replica *Replica) handleLeaderChange() {
 	replica.host.Listener.OnRouteChanged(replica)
 }
 
-// scaleElectionTimeout lets an election finish on slow disks. It waits for up to four syncs in
-// sequence, and the voters' disks may be slower than this node's.
+// scaleElectionTimeout lets an election finish on slow disks and starved nodes. It waits for up to
+// four syncs and round trips in sequence, and the voters may be slower than this node.
 func (replica *Replica) scaleElectionTimeout(timeout time.Duration, attemptCount int) time.Duration {
-	return min(timeout<<min(max(attemptCount, 0), 16), maxElectionTimeout) + 4*min(replica.host.Log.EstimateSyncDuration(), maxElectionTimeout)
+	stepDuration := max(replica.host.Log.EstimateSyncDuration(), replica.getStallAllowance())
+	return min(timeout<<min(max(attemptCount, 0), 16), maxElectionTimeout) + 4*min(stepDuration, maxElectionTimeout)
+}
+
+// getStallAllowance returns what a timeout adds for one round trip. It is zero unless most nodes
+// stall for so long that the failure detector's timeout grows.
+func (replica *Replica) getStallAllowance() time.Duration {
+	return max(0, 2*replica.host.Liveness.GetCommonStall()-liveness.Timeout)
 }
 
 func (replica *Replica) getCampaignBackoff() time.Duration {
@@ -81,10 +88,20 @@ func (replica *Replica) getCampaignBackoff() time.Duration {
 }
 
 // getCampaignStagger orders the voters that may lead, differently for each shard, so that they do
-// not split the vote and a failed node's leaderships spread over its peers.
+// not split the vote and a failed node's leaderships spread over its peers. A voter that lags or
+// has just stalled comes last.
 func (replica *Replica) getCampaignStagger() (delay time.Duration) {
+	monitor := replica.host.Liveness
+	isLast := replica.isLagging() || !monitor.IsStable(replica.host.Node)
 	for _, peer := range replica.state.Descriptor.Replicas {
-		if peer.IsVoter() && replica.isPreferred(peer.GetReplicaID(), replica.id) && replica.host.Liveness.CanLead(peer.GetNode()) {
+		if !peer.IsVoter() || peer.GetReplicaID() == replica.id || !monitor.CanLead(peer.GetNode()) {
+			continue
+		}
+		isStable := monitor.IsStable(peer.GetNode())
+		if isStable && isLast {
+			delay += campaignStagger
+		}
+		if (isStable || isLast) && replica.isPreferred(peer.GetReplicaID(), replica.id) {
 			delay += campaignStagger
 		}
 	}

@@ -69,6 +69,8 @@ type HostOptions struct {
 	Listener  Listener
 	// MaxProposalBytes bounds the proposals that are not yet applied, over all replicas.
 	MaxProposalBytes int
+	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
+	MaxLogBytes int64
 	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero means forever.
 	RecoveryTimeout time.Duration
 }

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -18,6 +19,11 @@ const (
 	heartbeatDelay = 200 * time.Millisecond
 	// transferRetryInterval separates the leadership transfers that a leader starts by itself.
 	transferRetryInterval = time.Second
+	// busyQuorumTickInterval separates Raft's ticks while a live and verified majority is silent. Its
+	// responses wait behind large entries, which a new leader would only send again.
+	busyQuorumTickInterval = 1500 * time.Millisecond
+	// maxProbeBytes is the most data in an append to a follower that may refuse it.
+	maxProbeBytes = maxAppendBytes
 )
 
 // leadership is the state of one term as leader.
@@ -50,6 +56,7 @@ type leadership struct {
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
 	tickCommitIndex uint64
 	commitTime      time.Duration
+	raftTickTime    time.Duration
 }
 
 // follower is what a leader knows about another replica, beyond Raft's progress.
@@ -60,6 +67,7 @@ type follower struct {
 	isReplicating bool
 	isVerified    bool
 	isDiskFull    bool
+	isLagging     bool
 	// needsHeartbeat is true until it responds after a change of its liveness.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
@@ -133,7 +141,7 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 		return
 	}
 	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
-	follower.isDiskFull = message.hasFlag(flagDiskFull)
+	follower.isDiskFull, follower.isLagging = message.hasFlag(flagDiskFull), message.hasFlag(flagLagging)
 	follower.commitIndex = max(follower.commitIndex, message.Index)
 	follower.isReplicating = response.GetType() == raftpb.MsgAppResp && !response.GetReject()
 	if follower.isReplicating && response.GetIndex() > follower.matchIndex {
@@ -144,10 +152,14 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 
 // sendAppend drops the appends that only carry a commit index, which are half of Raft's messages.
 func (replica *Replica) sendAppend(raftMessage *raftpb.Message) {
+	isLargeProbe := replica.isLargeProbe(raftMessage)
+	if isLargeProbe {
+		raftMessage.Entries = nil
+	}
 	to, lastIndex := identity.ReplicaID(raftMessage.GetTo()), raftMessage.GetIndex()+uint64(len(raftMessage.Entries))
 	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
 	if follower := replica.leadership.findFollower(to); follower != nil {
-		if len(raftMessage.Entries) == 0 && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
+		if len(raftMessage.Entries) == 0 && !isLargeProbe && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
 			return
 		}
 		follower.sentCommitIndex = min(raftMessage.GetCommit(), lastIndex)
@@ -158,6 +170,17 @@ func (replica *Replica) sendAppend(raftMessage *raftpb.Message) {
 		}
 	}
 	replica.sendMessage(to, &message)
+}
+
+// isLargeProbe reports whether an append holds a large entry for a follower whose log Raft has yet to
+// match. Raft repeats such an append after every heartbeat, and an empty one matches as well.
+func (replica *Replica) isLargeProbe(message *raftpb.Message) (isProbe bool) {
+	if len(message.Entries) == 1 && len(message.Entries[0].Data) > maxProbeBytes {
+		replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			isProbe = isProbe || id == message.GetTo() && progress.State == tracker.StateProbe
+		})
+	}
+	return isProbe
 }
 
 // raiseUrgentIndex serves a request for urgency. The cycle's proposals must be in the log.
@@ -203,7 +226,7 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	lastIndex, commitIndex := replica.getLastIndex(), replica.hardState.Commit
 	for _, follower := range leadership.followers {
 		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex &&
-			follower.isVerified && !follower.isDiskFull && !follower.needsHeartbeat
+			follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
 		isLive := replica.isLive(follower.id)
 		if isLive {
 			follower.liveTime = now
@@ -226,11 +249,7 @@ func (replica *Replica) tickLeader(now time.Duration) {
 		leadership.transferTarget = 0
 		replica.markChanged()
 	}
-	hasLiveQuorum := replica.state.Descriptor.HasQuorum(replica.isLive)
-	if !hasLiveQuorum || leadership.transferTarget != 0 || now-leadership.commitTime >= heartbeatDelay || leadership.confirmation.isOverdue(now, heartbeatDelay) {
-		replica.raft.Tick()
-		replica.markChanged()
-	}
+	replica.tickRaft(now)
 	if commitIndex < lastIndex {
 		replica.requestTick()
 	}
@@ -238,6 +257,28 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	replica.advanceMembership(now)
 	replica.transferIfIneligible()
 	leadership.tickCommitIndex = commitIndex
+}
+
+// tickRaft advances Raft's timeouts, which end a transfer or the term, while the shard makes no progress.
+func (replica *Replica) tickRaft(now time.Duration) {
+	leadership := replica.leadership
+	interval := replica.getStallAllowance() / quorumCheckTicks
+	switch {
+	case leadership.transferTarget != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
+	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):
+		return
+	case replica.hasQuorumOf(func(follower *follower) bool { return follower.isVerified && replica.isLive(follower.id) }):
+		interval = max(interval, busyQuorumTickInterval)
+		// A response may show that a later term has begun.
+		for _, follower := range leadership.followers {
+			follower.needsHeartbeat = true
+		}
+	}
+	if now-leadership.raftTickTime >= interval {
+		leadership.raftTickTime = now
+		replica.raft.Tick()
+	}
+	replica.markChanged()
 }
 
 func (replica *Replica) isLive(id identity.ReplicaID) bool {

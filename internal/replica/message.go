@@ -70,6 +70,7 @@ const (
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
 	flagDataLoss                               // The sender knows that it has lost data, and has not been verified since.
 	flagAcceptsLoss                            // An operator lets the recovery count voters that have lost data.
+	flagLagging                                // The sender applies entries at least LagThreshold after their commit.
 )
 
 // Message goes from one replica of a shard to another.

@@ -148,6 +148,9 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.host.isDiskFull {
 		flags |= flagDiskFull
 	}
+	if replica.isLagging() {
+		flags |= flagLagging
+	}
 	return flags
 }
 
@@ -224,6 +227,9 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 		replica.recordFollowerResponse(message)
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		replica.isLazy = message.hasFlag(flagLazy)
+		if !replica.observeLeaderMessage(message) {
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		replica.observeCandidate(message)
 	case raftpb.MsgTimeoutNow:

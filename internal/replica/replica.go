@@ -58,6 +58,7 @@ type Replica struct {
 	reads        readState
 	apply        applyState
 	checkpoint   checkpointState
+	lag          lagState
 
 	// isLazy is set if the leader's last append was lazy.
 	isLazy bool
@@ -195,6 +196,7 @@ func (replica *Replica) handleTick() {
 	now := replica.host.Loop.GetMonotonicTime()
 	replica.tickVerification(now)
 	replica.tickReads(now)
+	replica.tickLag(now)
 	replica.requestApply()
 	if replica.leadership != nil {
 		replica.tickLeader(now)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -19,6 +20,8 @@ type Status struct {
 	// WaitReason says why the replica does not serve. It is empty if it does.
 	WaitReason                                            string
 	LastIndex, CommitIndex, AppliedIndex, CheckpointIndex uint64
+	// Lag is how long the replica takes to apply a committed entry. It is zero below LagThreshold.
+	Lag time.Duration
 	// Followers is set on a leader.
 	Followers []FollowerStatus
 }
@@ -36,8 +39,11 @@ func (replica *Replica) GetStatus() Status {
 		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.hardState.Term,
 		IsLeader: replica.leadership != nil, IsVerified: replica.verification.isVerified, IsIntact: replica.verification.isIntact,
 		WaitReason: replica.getWaitReason(), LastIndex: replica.getLastIndex(), CommitIndex: replica.hardState.Commit,
+		HasLostData:  replica.getStatusFlags()&flagDataLoss != 0,
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
-		HasLostData: replica.getStatusFlags()&flagDataLoss != 0,
+	}
+	if replica.isLagging() {
+		status.Lag = replica.lag.lag
 	}
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {

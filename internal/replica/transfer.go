@@ -19,8 +19,8 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	}
 	var target *follower
 	for _, follower := range leadership.followers {
-		if (node == 0 || follower.id.GetNode() == node) && replica.canSucceed(follower) &&
-			(target == nil || replica.isPreferred(follower.id, target.id)) {
+		if (node == 0 || follower.id.GetNode() == node) && replica.canSucceed(follower) && (node == 0 || !follower.isLagging) &&
+			(target == nil || replica.isBetterSuccessor(follower, target)) {
 			target = follower
 		}
 	}
@@ -43,6 +43,17 @@ func (replica *Replica) canSucceed(follower *follower) bool {
 	return (role == roleVoter || role == roleIncoming) &&
 		follower.isVerified && follower.matchIndex >= replica.leadership.tickCommitIndex &&
 		replica.host.Liveness.CanLead(follower.id.GetNode())
+}
+
+// isBetterSuccessor puts the followers that lag or have just stalled last.
+func (replica *Replica) isBetterSuccessor(left, right *follower) bool {
+	isFit := func(follower *follower) bool {
+		return !follower.isLagging && replica.host.Liveness.IsStable(follower.id.GetNode())
+	}
+	if isFit(left) != isFit(right) {
+		return isFit(left)
+	}
+	return replica.isPreferred(left.id, right.id)
 }
 
 // requestTransfer hands the leadership to any follower, unless an attempt was made recently.

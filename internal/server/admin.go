@@ -214,9 +214,10 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: info.Descriptor, LeaderNodeId: uint32(info.Leader), Term: info.Term},
 			IsLeader: info.IsLeader, IsVerified: info.IsVerified, WaitReason: info.WaitReason, AppliedIndex: info.AppliedIndex,
-			StoredBytes: uint64(info.Bytes), RequestCount: info.RequestCount, HasLostData: info.HasLostData}
+			StoredBytes: uint64(info.Bytes), RequestCount: info.RequestCount, LagNanoseconds: uint64(info.Lag), HasLostData: info.HasLostData}
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes
+		status.LagNanoseconds = max(status.LagNanoseconds, replica.LagNanoseconds)
 		if !replica.IsVerified && replica.Route.Shard.FindReplica(server.identity.Load().NodeID).IsVoter() {
 			status.IsReady = false
 		}

@@ -58,6 +58,8 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
 	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader.", float64(sample.leaderlessCount))
 	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live voter.", float64(sample.underReplicatedCount))
+	emitGauge("replication_lag_seconds", "The longest time that a replica takes to apply a committed entry, or 0 below one second.",
+		time.Duration(status.LagNanoseconds).Seconds())
 	emitGauge("stored_bytes", "Size of this node's replicas.", float64(status.StoredBytes))
 	emitGauge("clock_offset_seconds", "This node's clock minus the median of its peers.", sample.liveness.ClockOffset.Seconds())
 	emitGauge("max_clock_offset_seconds", "The value of --max-clock-offset.", server.config.MaxClockOffset.Seconds())

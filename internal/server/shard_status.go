@@ -87,6 +87,8 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 		}
 		if !report.IsVerified {
 			shard.UnverifiedNodeIds = append(shard.UnverifiedNodeIds, uint32(nodeID))
+		} else if report.LagNanoseconds != 0 {
+			shard.LaggingNodeIds = append(shard.LaggingNodeIds, uint32(nodeID))
 		}
 		if report.HasLostData {
 			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
@@ -134,6 +136,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	}
 	if len(shard.UnverifiedNodeIds) > 0 {
 		reasons = append(reasons, "not yet verified on "+formatNodes(shard.UnverifiedNodeIds))
+	}
+	if len(shard.LaggingNodeIds) > 0 {
+		reasons = append(reasons, "lagging on "+formatNodes(shard.LaggingNodeIds))
 	}
 	shard.Explanation = strings.Join(reasons, "; ")
 	return shard

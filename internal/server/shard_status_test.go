@@ -21,7 +21,7 @@ func newDescriptor(id uint64, start, end, roles string) *pb.ShardDescriptor {
 	return descriptor
 }
 
-// newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, Damaged, a Stale leader,
+// newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, Damaged, Behind, a Stale leader,
 // or - for no answer.
 func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeStatus) {
 	for index, state := range states {
@@ -30,6 +30,9 @@ func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeSt
 			IsVerified: state != 'U' && state != 'D', HasLostData: state == 'D'}
 		if state == 'S' {
 			replica.Route.Term = 6
+		}
+		if state == 'B' {
+			replica.LagNanoseconds = 2e9
 		}
 		if state != '-' {
 			node.Replicas = []*pb.ReplicaStatus{replica}
@@ -48,6 +51,7 @@ func TestShardAvailability(t *testing.T) {
 	}{
 		{"VVVVV", "LFFFF", true, false, 2, ""},
 		{"VVVVV", "LFF-F", true, false, 1, "missing on node 4"},
+		{"VVVVV", "LBFFF", true, false, 2, "lagging on node 2"},
 		{"VVVVV", "LFU-F", true, false, 0, "missing on node 4; not yet verified on node 3"},
 		{"VVVVV", "LF---", false, false, 0, "no quorum: 2 of 5 voters answer; missing on nodes 3, 4, 5"},
 		{"VVVVV", "SFFFF", false, false, 0, "no leader yet"},

@@ -24,10 +24,11 @@ const testShardID identity.ShardID = 2
 
 // testCluster is a set of simulated stores. Nodes 1 to 5 start with one shard that holds every key.
 type testCluster struct {
-	t        *testing.T
-	world    *simenv.World
-	nodes    []*testNode
-	sequence uint64
+	t           *testing.T
+	world       *simenv.World
+	nodes       []*testNode
+	sequence    uint64
+	memoryBytes int64
 }
 
 type testNode struct {
@@ -38,10 +39,16 @@ type testNode struct {
 	liveness   *liveness.Monitor
 	store      *Store
 	isAlone    bool
+	// copyEndTime is when the node last finished a simulated copy of a large entry.
+	copyEndTime time.Duration
 }
 
 func startTestCluster(t *testing.T, nodeCount int) *testCluster {
-	cluster := &testCluster{t: t, world: simenv.NewWorld(1)}
+	return startTestClusterWithMemory(t, nodeCount, 2<<20)
+}
+
+func startTestClusterWithMemory(t *testing.T, nodeCount int, memoryBytes int64) *testCluster {
+	cluster := &testCluster{t: t, world: simenv.NewWorld(1), memoryBytes: memoryBytes}
 	descriptor := &pb.ShardDescriptor{Id: uint64(testShardID), Generation: 1, NextReplicaSequence: 6}
 	for id := range identity.NodeID(5) {
 		descriptor.Replicas = append(descriptor.Replicas, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(uint32(id+1), id+1))})
@@ -76,7 +83,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	monitor := liveness.New(liveness.Options{NodeID: node.id, Loop: process, Transport: network, Clock: clock,
 		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
 	opened, err := Open(Options{
-		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(2 << 20),
+		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
 		History: 10 * time.Second, ErasureDeadline: 30 * time.Second,
 		Loop: process, Executor: process, FS: node.fileSystem, Clock: clock, Transport: network, Liveness: monitor,
 		Endpoint: rpc.NewEndpoint(rpc.Options{NodeID: node.id, Loop: process, Transport: network, Liveness: monitor}),

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower that is slower than the load delays no write: the majority commits without it. It
+// falls behind until the leader's log is truncated, and then skips ahead by a snapshot, so its lag
+// and both logs are bounded. Meanwhile it is the last choice as a leader, and status names it.
+// See journal/lagging-followers.md.
+
+// LagThreshold is the lag from which a replica is lagging.
+const LagThreshold = time.Second
+
+// lagState measures how long a replica takes to apply an entry after it learns of its commit.
+type lagState struct {
+	// leaderCommitIndex is the highest commit index that a leader has stated. It may be beyond the log.
+	leaderCommitIndex uint64
+	// sampleIndex was known to be committed at sampleTime, and is not yet applied. It is zero if there is none.
+	sampleIndex uint64
+	sampleTime  time.Duration
+	// lastDelay is the duration of the previous sample, and lag the longer of that and the current one.
+	lastDelay, lag time.Duration
+}
+
+func (replica *Replica) isLagging() bool { return replica.lag.lag >= LagThreshold }
+
+// observeLeaderMessage reports whether Raft may step an append or a heartbeat. Entries that wait to
+// be applied cannot be truncated, so a lagging replica takes no more of them into a full log.
+func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
+	if message.Index > replica.lag.leaderCommitIndex {
+		replica.lag.leaderCommitIndex = message.Index
+		replica.requestTick()
+	}
+	return !replica.isLagging() || replica.hardState.Commit <= replica.state.AppliedIndex ||
+		message.Raft.GetType() != raftpb.MsgApp || replica.host.Log.GetBytes() < replica.host.MaxLogBytes
+}
+
+func (replica *Replica) tickLag(now time.Duration) {
+	state, appliedIndex := &replica.lag, replica.state.AppliedIndex
+	commitIndex := max(state.leaderCommitIndex, replica.hardState.Commit)
+	if appliedIndex >= commitIndex {
+		*state = lagState{leaderCommitIndex: state.leaderCommitIndex}
+		return
+	}
+	if appliedIndex >= state.sampleIndex {
+		if state.sampleIndex != 0 {
+			state.lastDelay = now - state.sampleTime
+		}
+		state.sampleIndex, state.sampleTime = commitIndex, now
+	}
+	state.lag = max(state.lastDelay, now-state.sampleTime)
+	replica.requestTick()
+}
