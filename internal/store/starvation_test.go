@@ -77,8 +77,6 @@ func TestLargeEntryIsNotRepeatedWithEachHeartbeat(t *testing.T) {
 	cluster := startTestClusterWithMemory(t, 5, 64<<20)
 	follower := cluster.listFollowers()[0]
 	follower.process.SetTaskLatency(env.TaskLog, simenv.Latency{Min: 2 * time.Second, Max: 2 * time.Second})
-	cluster.stall(follower, time.Second)
-	cluster.world.RunFor(900 * time.Millisecond)
 	copyCount := 0
 	cluster.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, payload []byte) bool {
 		if to == follower.id && len(payload) >= largeValueBytes {
@@ -87,6 +85,7 @@ func TestLargeEntryIsNotRepeatedWithEachHeartbeat(t *testing.T) {
 		return true
 	})
 	commitTimestamp := cluster.put("large", string(make([]byte, largeValueBytes)))
+	cluster.world.ResetConnection(cluster.waitForLeader().id, follower.id)
 	cluster.world.RunFor(10 * time.Second)
 	cluster.requireValueOnReplica(follower, "first", commitTimestamp, "value")
 	require.Equal(t, 1, copyCount)
