@@ -65,7 +65,7 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 	request.IsDirectory, request.Term = job.isDirectory, route.GetTerm()
 	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
 	coordinator := job.coordinator
-	if coordinator.callCounts[node] >= maxCallCount && !job.isDirectory {
+	if coordinator.calls[node].count >= maxCallCount && !job.isDirectory {
 		coordinator.options.Loop.Post(func() {
 			if !job.isCancelled {
 				done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
@@ -74,10 +74,18 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 		})
 		return
 	}
-	coordinator.callCounts[node]++
+	calls := coordinator.calls[node]
+	if calls.count++; calls.count == 1 {
+		calls.responseTime = job.getTime()
+	}
+	coordinator.calls[node] = calls
 	shardMethod.Call(coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
-		if coordinator.callCounts[node]--; coordinator.callCounts[node] == 0 {
-			delete(coordinator.callCounts, node)
+		calls := coordinator.calls[node]
+		if calls.count--; err == nil {
+			calls.responseTime = job.getTime()
+		}
+		if coordinator.calls[node] = calls; calls.count == 0 {
+			delete(coordinator.calls, node)
 		}
 		if err != nil {
 			response = &coordinatorpb.ShardResponse{Error: routing.NewTransportError(node, err, rpc.MayHaveBeenDelivered(err))}
@@ -151,14 +159,18 @@ func (call *shardCall) makeAttempt() {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}
-	timeout := attemptTimeout
-	if call.job.coordinator.options.Liveness.IsWatched(node) {
+	timeout, isWatched := attemptTimeout, call.job.coordinator.options.Liveness.IsWatched(node)
+	if isWatched {
 		timeout = watchedTimeout
 	}
 	if timeout <<= call.doublingCount; call.job.timeout != 0 {
 		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), attemptTimeout))
 	}
-	call.job.send(node, segment.Route, request, timeout+call.job.transferTime, call.handleResponse)
+	if timeout += call.job.transferTime; isWatched || call.replicaNode != 0 {
+		call.job.send(node, segment.Route, request, timeout, call.handleResponse)
+	} else {
+		call.sendUnwatched(node, segment.Route, request, timeout)
+	}
 }
 
 func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {

@@ -70,9 +70,11 @@ type Coordinator struct {
 	sequencer    routing.Sequencer
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
-	// callCounts holds the unanswered attempts by node, and backoffCount the retries that wait.
-	callCounts   map[identity.NodeID]int
+	// calls holds the unanswered attempts by node, and backoffCount the retries that wait.
+	calls        map[identity.NodeID]nodeCalls
 	backoffCount int
+	// isPolled holds the shards whose voters were polled within pollInterval.
+	isPolled map[identity.ShardID]bool
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable map[identity.ShardID]bool
 	stats         Stats
@@ -84,7 +86,8 @@ func New(options Options) *Coordinator {
 		options:       options,
 		clientID:      max(options.Random.Uint64(), 1),
 		ledShards:     map[identity.ShardID]*ledShard{},
-		callCounts:    map[identity.NodeID]int{},
+		calls:         map[identity.NodeID]nodeCalls{},
+		isPolled:      map[identity.ShardID]bool{},
 		isUnavailable: map[identity.ShardID]bool{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)

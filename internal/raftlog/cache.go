@@ -20,6 +20,11 @@ func getCacheCost(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + c
 
 func (group *Group) getUncachedCount() int { return len(group.slots) - len(group.cache) }
 
+// IsUncached reports whether the entry at index is in the log, and only in its files.
+func (group *Group) IsUncached(index uint64) bool {
+	return index > group.baseIndex && index <= group.baseIndex+uint64(group.getUncachedCount())
+}
+
 // Entries returns the entries in [low, high) that fit in maxSize bytes, and at least one. It reads
 // uncached ones from the files. If that fails, it also calls OnFailure.
 func (group *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {

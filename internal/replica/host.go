@@ -77,6 +77,9 @@ type HostOptions struct {
 
 // Stats counts events since the process started.
 type Stats struct {
+	// BacklogPauses counts the waits of the reads for lagging followers.
+	BacklogPauses uint64
+
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
 	Rejoins, WitnessVerifications, TermRequests, Checkpoints                  uint64
@@ -91,6 +94,7 @@ type Host struct {
 	stats     Stats
 	encoder   encoder
 	latencies peerLatencies
+	backlog   backlogReader
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -140,6 +144,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
+	host.backlog.waiting.membershipBit = 8
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 	return host
