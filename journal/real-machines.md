@@ -14,6 +14,13 @@ The current figures are in `docs/performance-fleet.md`. These are the attempts b
 Neither collapse appeared in the simulation, where work takes no time, or on loopback, where nodes had
 spare cores.
 
-Still unexplained in the 10-minute run: one generator's timeouts on one node, and a stall of about 4 s
-on eight nodes at once. The stall coincided with the five-server collapse above, which ran on the same
-hosts at that time.
+## The long waits of those runs
+
+The saved logs and counters, and a rehearsal on 24 servers with the longest write of each second, separated them.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| One generator's calls to one node timed out for four minutes | That node had refused 164,529 scans as overloaded, and its mean request took 1 s, against 50 ms elsewhere. Most likely one connection carried less than the 15 MB/s that a hot channel's reads need; why is unknown. Its rows could fill the node's whole response budget, 200 MB, with the responses to writes behind them. The earlier fix, reconnecting a silent stream, missed this: the stream was never silent. | A stream that falls 250 ms behind queues at most 1 MiB more. |
+| Eight nodes stalled for 4 s at once | Their loops and their log syncs were late together, which points to their host. Their peers declared the worst of them down and up about five times. | None here. |
+| Writes of 3.6 s when a zone was cut off | Only cross-shard writes. A coordinator does not watch most participants, so it waited 0.6 s for the old leader, then 1.2 s for another voter in the same zone, and the write aborted. | After 150 ms of silence it asks the other voters who leads. In virtual time, 90 of 90 such writes finish within 1 s, instead of 75. |
+| Writes of 3.1 s when the zone returned | [Catch-up reads](catch-up-bursts.md) on the leaders' loops. | They are paced. |

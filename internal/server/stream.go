@@ -18,6 +18,10 @@ const (
 	// responseBatchBytes bounds a batch of more than one response, well below the 4 MiB that
 	// gRPC clients accept by default.
 	responseBatchBytes = 256 << 10
+	// A stream whose sender has needed over maxSendTime for one list of responses queues at most
+	// maxSlowStreamBytes of rows. Its writes' responses wait behind them, and the budget is shared.
+	maxSendTime        = 250 * time.Millisecond
+	maxSlowStreamBytes = 1 << 20
 )
 
 // completion is a response that waits to be sent.
@@ -43,6 +47,10 @@ type clientStream struct {
 	// canSend wakes the sender, and canReceive the receiver.
 	canSend, canReceive sync.Cond
 	completions         []completion
+	// queuedRowBytes is the sum of the completions' rowBytes.
+	queuedRowBytes int64
+	// sendStartTime is when the sender took the responses that it is sending, or zero.
+	sendStartTime time.Duration
 	// unansweredCount is the number of received requests that have no completion yet.
 	unansweredCount int
 	// receiveError is io.EOF once the client has sent its last request.
@@ -123,11 +131,15 @@ func (stream *clientStream) complete(result completion) {
 	// Clients that do not read can exhaust the budget, so any stream may queue one response beyond it.
 	if len(stream.completions) == 0 {
 		budget.usedBytes.Add(result.rowBytes)
+	} else if result.rowBytes > 0 && stream.isBacklogged() {
+		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the connection carries rows more slowly than they are requested: %d bytes are unsent", stream.queuedRowBytes)}
 	} else if result.rowBytes > 0 && !budget.tryAcquire(result.rowBytes) {
 		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the unsent responses of this node reach its limit of %d bytes", budget.limitBytes)}
 	}
 	stream.completions = append(stream.completions, result)
+	stream.queuedRowBytes += result.rowBytes
 	// Under load, a write's response waits for a read's or for the next cycle, to share its packet.
 	if loop := stream.server.loop; result.response.Write == nil || loop.GetPacedInterval() == 0 {
 		stream.canSend.Signal()
@@ -136,10 +148,16 @@ func (stream *clientStream) complete(result completion) {
 	}
 }
 
+// isBacklogged reports whether the stream takes no more rows. The caller holds mutex.
+func (stream *clientStream) isBacklogged() bool {
+	return stream.queuedRowBytes > maxSlowStreamBytes && stream.sendStartTime != 0 && stream.server.getUptime()-stream.sendStartTime > maxSendTime
+}
+
 func (stream *clientStream) sendResponses() error {
 	var completions []completion
 	for {
 		stream.mutex.Lock()
+		stream.sendStartTime = 0
 		for len(stream.completions) == 0 {
 			if err := stream.receiveError; err != nil && !errors.Is(err, io.EOF) {
 				stream.mutex.Unlock()
@@ -151,6 +169,7 @@ func (stream *clientStream) sendResponses() error {
 			stream.canSend.Wait()
 		}
 		completions, stream.completions = stream.completions, completions[:0]
+		stream.queuedRowBytes, stream.sendStartTime = 0, stream.server.getUptime()
 		stream.canReceive.Signal()
 		stream.mutex.Unlock()
 

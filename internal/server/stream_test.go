@@ -134,6 +134,27 @@ func TestClientThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	requireEmptyBudgets(t, server)
 }
 
+func TestSlowClientLeavesTheBudgetToOthers(t *testing.T) {
+	const budgetBytes, valueBytes, batchSize = 256 << 20, 1 << 20, 32
+	response, served := &pb.Response{Get: &pb.GetResponse{Row: &pb.Row{Value: make([]byte, valueBytes)}}}, make(chan struct{}, batchSize)
+	server, client := startStreamServer(t, budgetBytes, func(_ *pb.Request, respond func(*pb.Response)) {
+		respond(response)
+		served <- struct{}{}
+	})
+	stalled, err := client.Stream(t.Context())
+	require.NoError(t, err)
+	for batchIndex := range 2 * budgetBytes / valueBytes / batchSize {
+		require.NoError(t, stalled.Send(newGetBatch(batchSize)))
+		for range batchSize {
+			<-served
+		}
+		if batchIndex < 2 {
+			time.Sleep(2 * maxSendTime)
+		}
+	}
+	require.Less(t, server.responseBudget.usedBytes.Load(), int64(budgetBytes/2))
+}
+
 // BenchmarkStream measures the stream path without a node, with its client in the same process.
 func BenchmarkStream(b *testing.B) {
 	const batchSize = 32
