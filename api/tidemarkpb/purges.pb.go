@@ -86,6 +86,8 @@ const (
 	ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION ErasureDelayReason = 4
 	// Every node has finished, and the directory has yet to confirm that.
 	ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION ErasureDelayReason = 5
+	// The purge was erased, but a node has since returned with an old copy of its disk.
+	ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK ErasureDelayReason = 6
 )
 
 // Enum value maps for ErasureDelayReason.
@@ -97,6 +99,7 @@ var (
 		3: "ERASURE_DELAY_REASON_UNREACHABLE_NODE",
 		4: "ERASURE_DELAY_REASON_COMPACTION",
 		5: "ERASURE_DELAY_REASON_CONFIRMATION",
+		6: "ERASURE_DELAY_REASON_RESTORED_DISK",
 	}
 	ErasureDelayReason_value = map[string]int32{
 		"ERASURE_DELAY_REASON_UNSPECIFIED":      0,
@@ -105,6 +108,7 @@ var (
 		"ERASURE_DELAY_REASON_UNREACHABLE_NODE": 3,
 		"ERASURE_DELAY_REASON_COMPACTION":       4,
 		"ERASURE_DELAY_REASON_CONFIRMATION":     5,
+		"ERASURE_DELAY_REASON_RESTORED_DISK":    6,
 	}
 )
 
@@ -928,14 +932,15 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"PurgeState\x12\x1b\n" +
 	"\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n" +
-	"\x12PURGE_STATE_ERASED\x10\x02*\xf5\x01\n" +
+	"\x12PURGE_STATE_ERASED\x10\x02*\x9d\x02\n" +
 	"\x12ErasureDelayReason\x12$\n" +
 	" ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n" +
 	"\x1cERASURE_DELAY_REASON_GC_HOLD\x10\x02\x12)\n" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
-	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x052\x8c\x03\n" +
+	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\x8c\x03\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +

@@ -58,13 +58,14 @@ func runErasure(harness *Harness) {
 			harness.RestartNodes(leader)
 		})
 		run.eraseAfterSplitAndMove()
+		run.eraseUnderHold()
+		run.eraseWithNodeDown()
+		run.eraseAfterDestruction()
+		harness.RestoreCluster()
 		// Reading every replica at one timestamp can take longer than the history.
 		run.setHold(client.NewTimestamp(time.Now()).Add(-time.Second), verifyTimeout)
 		harness.FinishLoad()
 		run.setHold(0, 0)
-		run.eraseUnderHold()
-		run.eraseWithNodeDown()
-		run.eraseAfterDestruction()
 	}
 	harness.ExpectAtLeast("kept_value_file_count", float64(len(run.findFiles("erasure/b/kept"))), local.DefaultNodeCount)
 }

@@ -52,7 +52,7 @@ func (led *ledShard) startCommit(pending *shard.PendingWrite) {
 	if homeSpan := led.state.Descriptor.GetKeySpan(); pending.IsDecided() {
 		commit.resolve(pending, homeSpan)
 	} else {
-		commit.prepare(homeSpan)
+		commit.prepare(pending, homeSpan)
 	}
 }
 
@@ -89,14 +89,14 @@ func (commit *commit) proposeOnParticipants(job *job, homeSpan keyspan.Span, bui
 	job.visitShards(commit.keys, listKeysOutside(homeSpan), visit, done)
 }
 
-func (commit *commit) prepare(homeSpan keyspan.Span) {
+func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span) {
 	if failure := commit.led.coordinator.findUnavailable(commit.keys, commit.led.state.Descriptor); failure != nil {
 		commit.decide(0, failure)
 		return
 	}
 	homeKey := commit.request.GetHomeKey()
 	buildCommand := func(span keyspan.Span) *shardpb.Command {
-		prepare := &shardpb.Prepare{Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End}
+		prepare := &shardpb.Prepare{Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End, PendingTimestamp: pending.Timestamp}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
 	commit.proposeOnParticipants(commit.beginStep(prepareTimeout), homeSpan, buildCommand, commit.decide)

@@ -88,6 +88,7 @@ func TestPrepareAfterTheDecisionIsDiscarded(t *testing.T) {
 
 	participant, shardID := cluster.findLeader("h")
 	duplicate := &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(request.Write, keyspan.Span{Start: []byte("g")})}}
+	duplicate.GetPrepare().PendingTimestamp = request.Write.Id.Timestamp
 	isPrepared := false
 	participant.process.Post(func() {
 		participant.Store.Propose(shardID, duplicate, func(result shard.Result) { isPrepared = result.Error == nil })

@@ -48,6 +48,7 @@ func (job *job) findCutoff(spans []*pb.Span, done func(hlc.Timestamp, *pb.Error)
 func (coordinator *Coordinator) announce(cutoff hlc.Timestamp, isLeader map[identity.NodeID]bool, done func()) {
 	options := &coordinator.options
 	options.Clock.Observe(cutoff)
+	options.Store.ObserveIssuedTimestamp(cutoff)
 	announcement := &coordinatorpb.Announcement{Timestamp: uint64(cutoff)}
 	waitingCount := 0
 	for _, node := range slices.Sorted(maps.Keys(isLeader)) {
@@ -73,6 +74,7 @@ func (coordinator *Coordinator) handleAnnouncement(_ identity.NodeID, announceme
 	respond func(*coordinatorpb.Announcement),
 ) {
 	coordinator.options.Clock.Observe(hlc.Timestamp(announcement.Timestamp))
+	coordinator.options.Store.ObserveIssuedTimestamp(hlc.Timestamp(announcement.Timestamp))
 	respond(&coordinatorpb.Announcement{})
 }
 

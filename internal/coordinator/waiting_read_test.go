@@ -28,7 +28,9 @@ func (cluster *testCluster) commitCommand(key string, command *shardpb.Command) 
 func (cluster *testCluster) prepareWrite() (commitWrite func() uint64) {
 	write := newPuts("a", "x").Write
 	write.Id = cluster.newRequestID()
-	prepared := cluster.commitCommand("x", &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(write, keyspan.Span{Start: []byte("g")})}})
+	prepare := shardpb.NewPrepare(write, keyspan.Span{Start: []byte("g")})
+	prepare.PendingTimestamp = write.Id.Timestamp
+	prepared := cluster.commitCommand("x", &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}})
 	return func() uint64 {
 		resolve := &shardpb.Resolve{Id: write.Id, CommitTimestamp: uint64(prepared.Add(100 * time.Millisecond))}
 		cluster.commitCommand("x", &shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: resolve}})

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -127,6 +128,7 @@ func Open(options Options) (*Directory, error) {
 
 	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
+	options.Store.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{
 		OnRoute:          directory.observeLocalRoute,
 		OnLeaderState:    func(shardID identity.ShardID, _ *shard.State) { directory.startService(shardID) },
@@ -269,6 +271,12 @@ func (directory *Directory) getRoutingCache(shardID identity.ShardID) *routing.C
 	return directory.options.Routes
 }
 
+// listExpectedNodes returns the nodes that should run, and whether the service has confirmed the list.
+func (directory *Directory) listExpectedNodes() (nodes []identity.NodeID, isComplete bool) {
+	isRemoved := func(node identity.NodeID) bool { return IsRemoved(directory.GetNode(node)) }
+	return slices.DeleteFunc(slices.Clone(directory.catalog.nodeIDs), isRemoved), directory.reporter.isSynced
+}
+
 // applyClusterState acts on the cluster version and on this node's own record.
 func (directory *Directory) applyClusterState() {
 	if err := directory.checkMembership(); err != nil {
@@ -276,6 +284,7 @@ func (directory *Directory) applyClusterState() {
 		return
 	}
 	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
+	directory.options.Store.SetReportedErasedThrough(directory.GetErasedThrough())
 	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
 }
 

@@ -38,13 +38,26 @@ func (service *Service) GetProgress(done func(*Progress)) {
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
 	purge.ErasureDeadline = uint64(commit.Add(progress.ErasureDeadline))
-	if commit <= progress.ErasedThrough {
-		purge.State = pb.PurgeState_PURGE_STATE_ERASED
-		return
-	}
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
+	}
+	var unreachable, compacting []uint32
+	for _, node := range directory.FindErasureDelays(progress.Nodes, commit) {
+		if node.Summary == nil {
+			unreachable = append(unreachable, node.Record.Id)
+		} else {
+			compacting = append(compacting, node.Record.Id)
+		}
+	}
+	if commit <= progress.ErasedThrough {
+		if len(compacting) > 0 {
+			addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, compacting,
+				"the rows were erased, but older files have reappeared on %s, and are being rewritten", formatNodes(compacting))
+		} else {
+			purge.State = pb.PurgeState_PURGE_STATE_ERASED
+		}
+		return
 	}
 	if historyEnd := commit.Add(progress.History); progress.Now < historyEnd {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY, nil,
@@ -57,14 +70,6 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		}
 	}
 	isReadable := len(purge.Delays) > 0
-	var unreachable, compacting []uint32
-	for _, node := range directory.FindErasureDelays(progress.Nodes, commit) {
-		if node.Summary == nil {
-			unreachable = append(unreachable, node.Record.Id)
-		} else {
-			compacting = append(compacting, node.Record.Id)
-		}
-	}
 	if len(unreachable) > 0 {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE, unreachable,
 			"no report from %s; restart each, or declare its disk destroyed", formatNodes(unreachable))

@@ -7,19 +7,82 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // maxCrossShardCount bounds a shard's unfinished cross-shard writes: every read searches them.
 // Prepares have twice that limit, so that writes which a home shard has accepted can finish.
 const maxCrossShardCount = 1024
 
-// checkWrite reports why the replica cannot accept a client's write now.
-func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
-	if failure := replica.checkLeader(); failure != nil {
-		return failure
+// admissionState keeps a leader from logging a write that its log already holds. The second entry
+// would change no row, but could put values back on disk after their purge was reported erased.
+type admissionState struct {
+	// unappliedIDs are those of the batched and proposed writes.
+	unappliedIDs map[tombstone.RequestID]struct{}
+	// deferred are the proposals that the applied state cannot judge yet.
+	deferred []deferredProposal
+	// gcThreshold is the highest threshold that this leader has proposed.
+	gcThreshold hlc.Timestamp
+}
+
+type deferredProposal struct {
+	proposal
+	command   *shardpb.Command
+	byteCount int
+}
+
+// mustDeferWrite reports whether an unapplied entry may hold the write id, or move it to another shard.
+func (replica *Replica) mustDeferWrite(id tombstone.RequestID) bool {
+	_, isUnapplied := replica.leadership.admission.unappliedIDs[id]
+	return isUnapplied || !replica.leadership.isReady || len(replica.descriptorChangeIndexes) > 0
+}
+
+// deferProposal submits a write or command again after the next apply.
+func (replica *Replica) deferProposal(deferred deferredProposal) {
+	deferred.byteCount = deferred.write.SizeVT() + deferred.command.SizeVT()
+	replica.host.proposalBytes += deferred.byteCount
+	replica.leadership.admission.deferred = append(replica.leadership.admission.deferred, deferred)
+}
+
+// resumeProposals submits the deferred proposals that need not wait any longer.
+func (replica *Replica) resumeProposals() {
+	leadership := replica.leadership
+	if leadership == nil || !leadership.isReady {
+		return
 	}
-	if failure := replica.checkTimestamp("cutoff", hlc.Timestamp(request.Cutoff)); failure != nil {
-		return failure
+	waiting := leadership.admission.deferred
+	leadership.admission.deferred = nil
+	for _, deferred := range waiting {
+		if replica.leadership == leadership && deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id)) {
+			leadership.admission.deferred = append(leadership.admission.deferred, deferred)
+			continue
+		}
+		replica.host.proposalBytes -= deferred.byteCount
+		if deferred.write != nil {
+			replica.Write(deferred.write, deferred.respond)
+		} else {
+			replica.Propose(deferred.command, deferred.done)
+		}
+	}
+}
+
+// answerRetry answers a write that is pending, finished or expired, and reports whether it did.
+func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteRequest, respond Responder) bool {
+	if replica.state.FindPending(id) != nil {
+		replica.host.Listener.OnPendingWrite(replica, request, respond)
+		return true
+	}
+	result, isFound := replica.machine.FindResult(id)
+	if isFound {
+		respond(&pb.Response{Write: result.Write, Error: result.Error})
+	}
+	return isFound
+}
+
+// checkWrite reports why a leader cannot accept a client's write now.
+func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
+	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
 	}
 	// The directory must stay writable to repair an overloaded or full node.
 	if replica.shardID == identity.DirectoryShardID {
@@ -29,7 +92,7 @@ func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) 
 		host.stats.RefusedRequests++
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
 	}
-	if isCrossShard && replica.state.FindPending(shardpb.ConvertRequestID(request.Id)) == nil {
+	if isCrossShard {
 		if failure := replica.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
 			return failure
 		}
@@ -39,6 +102,11 @@ func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) 
 
 // checkPrepare reports why a leader cannot accept its part of a cross-shard write now.
 func (replica *Replica) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
+	// The write may have finished, and its values may have been reported erased.
+	if threshold := max(replica.state.GCThreshold, replica.leadership.admission.gcThreshold); hlc.Timestamp(prepare.PendingTimestamp) < threshold {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
+			prepare.PendingTimestamp, threshold, replica.shardID)
+	}
 	if failure := replica.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
 		return failure
 	}

@@ -179,6 +179,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 	for index, results := range job.outcome.Results {
 		replica.deliverResults(job.entries[index], results)
 	}
+	replica.resumeProposals()
 	replica.releaseReads()
 	if replica.isClosed {
 		return

@@ -35,9 +35,10 @@ type leadership struct {
 	// hadUnfinishedWork is whether the last state given to OnLeaderState had any.
 	hadUnfinishedWork bool
 
-	batch    shard.EntryBuilder
-	batched  []proposal
-	proposed []proposedEntry
+	batch     shard.EntryBuilder
+	batched   []proposal
+	proposed  []proposedEntry
+	admission admissionState
 	// crossShardCount counts the batched and proposed commands that add a prepared write.
 	crossShardCount int
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.

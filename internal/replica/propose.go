@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
@@ -32,13 +33,30 @@ type proposedEntry struct {
 	byteCount      int
 }
 
-// Write proposes a validated write whose home key is in this shard. respond runs on the loop.
+// Write proposes a validated write, whose cutoff the caller has bounded. respond runs on the loop.
 func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
+	if failure := replica.checkLeader(); failure != nil {
+		respond(&pb.Response{Error: failure})
+		return
+	}
+	id, admission := shardpb.ConvertRequestID(request.Id), &replica.leadership.admission
+	mustDefer := replica.mustDeferWrite(id)
+	if !mustDefer && replica.answerRetry(id, request, respond) {
+		return
+	}
 	isCrossShard := !shard.ContainsWrite(replica.state.Descriptor.GetKeySpan(), request)
 	if failure := replica.checkWrite(request, isCrossShard); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
 	}
+	if mustDefer {
+		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
+		return
+	}
+	if admission.unappliedIDs == nil {
+		admission.unappliedIDs = make(map[tombstone.RequestID]struct{})
+	}
+	admission.unappliedIDs[id] = struct{}{}
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddWrite(request)
 	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
@@ -54,6 +72,12 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 		done(shard.Result{Error: failure})
 		return
 	}
+	if prepare != nil && !replica.leadership.isReady { // An unapplied entry may raise the GC threshold.
+		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command})
+		return
+	}
+	admission := &replica.leadership.admission
+	admission.gcThreshold = max(admission.gcThreshold, hlc.Timestamp(command.GetAdvanceGc().GetThreshold()))
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddCommand(command)
 	replica.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
@@ -137,6 +161,9 @@ func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Resu
 		if proposal.isCrossShard {
 			leadership.crossShardCount--
 		}
+		if proposal.write != nil {
+			delete(leadership.admission.unappliedIDs, shardpb.ConvertRequestID(proposal.write.Id))
+		}
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
 			result.Error.Routes = []*pb.Route{replica.GetRoute()}
 		}
@@ -170,5 +197,9 @@ func (replica *Replica) failProposals(leadership *leadership) {
 	if len(leadership.batched) > 0 {
 		replica.host.proposalBytes -= leadership.batch.GetSize()
 		failAll(leadership.batched, replica.newNotLeaderError())
+	}
+	for _, deferred := range leadership.admission.deferred {
+		replica.host.proposalBytes -= deferred.byteCount
+		failAll([]proposal{deferred.proposal}, replica.newNotLeaderError())
 	}
 }

@@ -50,7 +50,8 @@ type readState struct {
 	requestedTimestamp hlc.Timestamp
 }
 
-// Read serves a get or scan that lies in span. respond runs on any goroutine.
+// Read serves a get or scan that lies in span. The caller has bounded timestamp, which the shard
+// will reach. respond runs on any goroutine.
 func (replica *Replica) Read(request *pb.Request, span keyspan.Span, timestamp hlc.Timestamp, respond Responder) {
 	replica.startRead(&read{request: request, span: span, timestamp: timestamp, respond: respond})
 }
@@ -80,8 +81,6 @@ func (replica *Replica) startRead(read *read) {
 		failure = replica.checkLeader()
 	case !replica.verification.isVerified:
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
-	default:
-		failure = replica.checkTimestamp("read_timestamp", read.timestamp)
 	}
 	switch {
 	case failure != nil:
@@ -218,11 +217,9 @@ func (replica *Replica) handleTimestampRequest(message *Message) {
 		replica.sendMessage(message.From, &Message{Kind: KindNotLeader, Term: message.Term})
 		return
 	}
-	if replica.checkTimestamp("read_timestamp", message.Timestamp) == nil {
-		replica.leadership.isUrgent = true
-		replica.requestTimestamp(message.Timestamp)
-		replica.sendHeartbeat(message.From)
-	}
+	replica.leadership.isUrgent = true
+	replica.requestTimestamp(message.Timestamp)
+	replica.sendHeartbeat(message.From)
 }
 
 // submitReads hands the cycle's runnable reads to the executor.

@@ -164,7 +164,7 @@ func (replica *Replica) watchPeers(previous, current *pb.ShardDescriptor) {
 }
 
 // recordEntries notes the timestamps, rejoins and descriptor changes of entries that replace the
-// log's suffix, and returns their lowest timestamp.
+// log's suffix, and returns their erasure watermark.
 func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, error) {
 	lowestTimestamp := hlc.MaxTimestamp
 	for _, entry := range entries {
@@ -184,7 +184,7 @@ func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, e
 		}
 		replica.descriptorChangeIndexes = indexes
 		if header.FirstTimestamp != 0 {
-			lowestTimestamp = min(lowestTimestamp, header.FirstTimestamp)
+			lowestTimestamp = min(lowestTimestamp, header.FirstTimestamp, shard.GetEntryWatermark(entry, replica.state.HighestTimestamp))
 			replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
 		}
 	}
@@ -263,17 +263,4 @@ func (replica *Replica) newRoutingError(code pb.ErrorCode, format string, argume
 
 func (replica *Replica) newNotLeaderError() *pb.Error {
 	return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "is not the leader")
-}
-
-// checkTimestamp refuses a caller's timestamp that would move the shard far into the future.
-func (replica *Replica) checkTimestamp(parameter string, timestamp hlc.Timestamp) *pb.Error {
-	if timestamp <= replica.highestLogTimestamp {
-		return nil
-	}
-	clock := replica.host.Clock
-	if limit := max(clock.GetTimestamp(), replica.highestLogTimestamp).Add(clock.GetMaxOffset()); timestamp > limit {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s %d is in the future: the limit is %d, the current time plus the maximum clock offset of %s",
-			parameter, timestamp, limit, clock.GetMaxOffset())
-	}
-	return nil
 }

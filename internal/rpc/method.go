@@ -1,6 +1,6 @@
 // Package rpc provides typed requests and responses between nodes, with timeouts.
 //
-// A handler may receive one request more than once, because the transport may duplicate it.
+// A handler receives a request at most once, but may do so after the call has timed out.
 // Requests and responses are immutable once handed over: a call to the own node shares them.
 package rpc
 

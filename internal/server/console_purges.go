@@ -62,7 +62,7 @@ func summarizeDelay(delay *pb.ErasureDelay) string {
 		return "a GC hold"
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE:
 		return formatNodes(delay.NodeIds)
-	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION:
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK:
 		return "compaction"
 	}
 	return "confirmation"

@@ -157,6 +157,9 @@ func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	threshold = min(threshold, timestamp)
 	for _, prepared := range state.Prepared {
 		threshold = min(threshold, hlc.Timestamp(prepared.Timestamp-1))
+		if prepared.PendingTimestamp != 0 { // A delayed duplicate holds values that are older than its own timestamp.
+			threshold = min(threshold, hlc.Timestamp(prepared.PendingTimestamp))
+		}
 	}
 	for _, pending := range state.Pending {
 		threshold = min(threshold, hlc.Timestamp(pending.Timestamp-1))

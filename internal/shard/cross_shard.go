@@ -18,7 +18,7 @@ func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
 	machine.ownRecords()
 	putRecord(&machine.state.Pending, &machine.state.pendingIDs, pending)
-	machine.preparePart(request, request.GetHomeKey(), timestamp)
+	machine.preparePart(request, request.GetHomeKey(), 0, timestamp)
 	return pending
 }
 
@@ -28,17 +28,19 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		result.Error = machine.state.makeWrongShardError(addressed)
 		return
 	}
-	result.Timestamp = machine.preparePart(prepare.GetPart(), prepare.GetHomeKey(), timestamp)
+	result.Timestamp = machine.preparePart(prepare.GetPart(), prepare.GetHomeKey(), prepare.GetPendingTimestamp(), timestamp)
 }
 
 // preparePart prepares what request writes in the shard, and returns the part's first timestamp.
-func (machine *Machine) preparePart(request *pb.WriteRequest, homeKey []byte, timestamp hlc.Timestamp) hlc.Timestamp {
+func (machine *Machine) preparePart(request *pb.WriteRequest, homeKey []byte, pendingTimestamp uint64, timestamp hlc.Timestamp) hlc.Timestamp {
 	if existing := machine.state.FindPrepared(shardpb.ConvertRequestID(request.GetId())); existing != nil {
 		return hlc.Timestamp(existing.Timestamp)
 	}
 	if part := shardpb.ClipWrite(request, machine.state.Descriptor.GetKeySpan()); part != nil {
 		machine.ownRecords()
-		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, &PreparedWrite{Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp)})
+		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, &PreparedWrite{
+			Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp), PendingTimestamp: pendingTimestamp,
+		})
 	}
 	return timestamp
 }
@@ -100,7 +102,7 @@ func (machine *Machine) applyFinish(finish *shardpb.Finish) {
 	if pending.Error != nil {
 		stored = storedResult{code: pending.Error.Code, timestamp: hlc.Timestamp(pending.Error.Timestamp)}
 	}
-	machine.results.observeRequest(id, 0).storeResult(id, stored)
+	machine.results.storeResult(machine.results.observeRequest(id, 0), id, stored)
 	machine.ownRecords()
 	removeRecord(&machine.state.Pending, &machine.state.pendingIDs, id)
 }

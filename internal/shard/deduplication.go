@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -34,6 +35,8 @@ type clientResults struct {
 // resultTable makes writes apply once. A request that was applied either has its result here or
 // is refused, because each eviction rule has a matching refusal: lowestUnanswered and threshold.
 type resultTable struct {
+	// mutex is held by the machine's writer while it changes the table, and by FindResult.
+	mutex *sync.Mutex
 	// threshold is the lowest ID timestamp that is accepted.
 	threshold hlc.Timestamp
 	clients   map[uint64]*clientResults
@@ -41,6 +44,8 @@ type resultTable struct {
 
 // observeRequest evicts the results that the request's client no longer needs, and returns its record.
 func (table *resultTable) observeRequest(id tombstone.RequestID, lowestUnanswered uint64) *clientResults {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	client := table.clients[id.ClientID]
 	if client == nil {
 		client = new(clientResults)
@@ -87,8 +92,27 @@ func (table *resultTable) findResult(client *clientResults, id tombstone.Request
 	return storedResult{}, false
 }
 
+// FindResult returns the final answer to the request id, if applying it again would change nothing.
+// It reflects at least the last published State, and does not cover that State's pending writes.
+func (machine *Machine) FindResult(id tombstone.RequestID) (result Result, isFound bool) {
+	table := &machine.results
+	table.mutex.Lock()
+	client := table.clients[id.ClientID]
+	if client == nil {
+		client = new(clientResults)
+	}
+	stored, isFound := table.findResult(client, id)
+	table.mutex.Unlock()
+	if isFound {
+		result.setAnswer(id, stored)
+	}
+	return result, isFound
+}
+
 // storeResult records the first result of the request id.
-func (client *clientResults) storeResult(id tombstone.RequestID, result storedResult) {
+func (table *resultTable) storeResult(client *clientResults, id tombstone.RequestID, result storedResult) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	if position, isFound := client.searchResults(id.Sequence); !isFound && id.Sequence >= client.lowestUnanswered {
 		result.sequence, result.requestTimestamp = id.Sequence, id.Timestamp
 		client.results = slices.Insert(client.results, position, result)
@@ -97,6 +121,8 @@ func (client *clientResults) storeResult(id tombstone.RequestID, result storedRe
 
 // advanceThreshold refuses the IDs below threshold from now on, and evicts their results.
 func (table *resultTable) advanceThreshold(threshold hlc.Timestamp) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	table.threshold = max(table.threshold, threshold)
 	for clientID, client := range table.clients {
 		if client.highestRequestTimestamp < table.threshold {
@@ -131,7 +157,7 @@ func (table *resultTable) exportClients() []*shardpb.ClientResults {
 }
 
 func importResultTable(metadata *shardpb.Metadata) resultTable {
-	table := resultTable{threshold: hlc.Timestamp(metadata.RequestThreshold), clients: make(map[uint64]*clientResults, len(metadata.Clients))}
+	table := resultTable{mutex: new(sync.Mutex), threshold: hlc.Timestamp(metadata.RequestThreshold), clients: make(map[uint64]*clientResults, len(metadata.Clients))}
 	for _, record := range metadata.Clients {
 		client := &clientResults{lowestUnanswered: record.LowestUnansweredSequence, highestRequestTimestamp: hlc.Timestamp(record.HighestRequestTimestamp)}
 		for _, result := range record.Results {

@@ -34,7 +34,7 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 			machine.installMutation(next, timestamp, tombstone.RequestID{})
 		}
 		stored = storedResult{timestamp: timestamp}
-		client.storeResult(write.id, stored)
+		machine.results.storeResult(client, write.id, stored)
 	}
 	if needsResult {
 		result.setAnswer(write.id, stored)
@@ -70,7 +70,7 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		machine.addReceipt(request, timestamp)
 	}
 	if stored.code != pb.ErrorCode_ERROR_CODE_CONFLICT {
-		client.storeResult(id, stored)
+		machine.results.storeResult(client, id, stored)
 	}
 	result.setAnswer(id, stored)
 	return nil

@@ -37,10 +37,11 @@ func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client 
 
 // sendAttempt delivers request to target, and calls done once, with the response or a transport error.
 func (client *client) sendAttempt(target *machine, request *pb.Request, done func(*pb.Response)) {
-	cluster, id, isDone := client.cluster, target.id, false
+	cluster, id, isDone, issuedTimestamp := client.cluster, target.id, false, client.cluster.history.highestTimestamp
 	finish := func(response *pb.Response) {
 		if !isDone {
 			isDone = true
+			cluster.checkTimestamps(request, response, issuedTimestamp)
 			done(response)
 		}
 	}

@@ -109,7 +109,6 @@ func (cluster *cluster) injectFault(target *machine) {
 	}
 	cluster.printEvent("FAULT %s on node %d for %v", fault, target.id, duration)
 	cluster.counts["fault: "+string(fault)]++
-	cluster.delayEnd = max(cluster.delayEnd, cluster.getTime()+duration)
 	getInjectors()[fault](target, duration)
 }
 
@@ -214,9 +213,6 @@ func injectLossyNetwork(target *machine, duration time.Duration) {
 	conditions.ReorderProbability = drawElement(cluster.random, 0, 0.1, 0.5)
 	conditions.ReorderDelay = drawDuration(cluster.random, time.Millisecond, 2*time.Second)
 	cluster.world.SetConditions(conditions)
-	if conditions.DuplicateProbability > 0 {
-		cluster.duplicationEnd = max(cluster.duplicationEnd, cluster.getTime()+duration)
-	}
 	cluster.scheduleEnd(duration, func() { cluster.world.SetConditions(cluster.getHealthyConditions()) })
 }
 

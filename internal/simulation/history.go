@@ -19,14 +19,13 @@ type history struct {
 	timestamps []uint64
 	// markers maps the unique start of each value to its hash.
 	markers map[marker]checker.ValueHash
-	// lateValues belong to writes of which a retry may have arrived more than the history after the
-	// commit. That cannot happen with a history above the lifetime of a request.
-	lateValues  map[checker.ValueHash]bool
-	activeCount int
+	// highestTimestamp is the highest one that a response has contained.
+	highestTimestamp uint64
+	activeCount      int
 }
 
 func newHistory() history {
-	return history{markers: map[marker]checker.ValueHash{}, lateValues: map[checker.ValueHash]bool{}}
+	return history{markers: map[marker]checker.ValueHash{}}
 }
 
 func (history *history) export() checker.History {
@@ -73,6 +72,9 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	history.activeCount++
 	finish := func(response *pb.Response) {
 		cluster.recordOutcome(record, response)
+		if response.Error == nil && write.Id != nil && cluster.isFaultPhase() && cluster.random.IntN(8) == 0 {
+			client.scheduleLateRetry(write, record.Commit)
+		}
 		done(response.Error)
 	}
 	deadline := cluster.getTime() + client.timeout
@@ -106,15 +108,8 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		record.Cutoff = response.Write.Cutoff
 		history.acknowledged = append(history.acknowledged, record)
 		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
-	case record.StartTime <= cluster.duplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
-		// A refusal covers one delivery of an attempt. TCP makes no second one, but this network may.
 	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		record.Outcome = checker.OutcomeNotApplied
-	}
-	if cluster.futureReadCount > 0 || record.StartTime <= cluster.delayEnd || record.EndTime-record.StartTime > cluster.historyDuration-2*maxClockOffset {
-		for _, mutation := range record.Mutations {
-			history.lateValues[mutation.Value] = true
-		}
 	}
 	cluster.countOutcome("write", response.Error)
 	if cluster.log != nil {

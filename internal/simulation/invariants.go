@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -64,15 +66,25 @@ func (cluster *cluster) observeNode(observed *machine) {
 	}})
 }
 
+// checkTimestamps records the timestamps of response, and checks that request was not refused for a
+// timestamp at or below issuedTimestamp, which the cluster had returned earlier.
+func (cluster *cluster) checkTimestamps(request *pb.Request, response *pb.Response, issuedTimestamp uint64) {
+	history := &cluster.history
+	history.highestTimestamp = max(history.highestTimestamp, response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(),
+		response.Scan.GetReadTimestamp(), response.GetTimestamp.GetTimestamp())
+	requested := max(request.Write.GetCutoff(), request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp())
+	if failure := response.Error; failure.GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && requested <= issuedTimestamp &&
+		strings.Contains(failure.Message, "in the future") {
+		cluster.reportFailure("the cluster has returned timestamp %d, but refuses %v: %v", issuedTimestamp, request, failure)
+	}
+}
+
 func (cluster *cluster) scheduleInspection() {
 	cluster.world.Schedule(inspectionInterval, func() {
-		previous := cluster.observed.erasedThrough
 		for _, machine := range cluster.listRunning() {
 			cluster.observed.erasedThrough = max(cluster.observed.erasedThrough, machine.node.Directory.GetErasedThrough())
 		}
-		if cluster.observed.erasedThrough > previous {
-			cluster.checkErasure(uint64(cluster.observed.erasedThrough))
-		}
+		cluster.checkErasure()
 		cluster.scheduleInspection()
 	})
 }
@@ -107,26 +119,46 @@ func (history *history) listDeadValues(watermark uint64) map[checker.ValueHash]b
 	return isDead
 }
 
-// checkErasure searches every file for the values that the directory reports as erased. A disk
-// that was restored from a copy is exempt: the copy was outside the cluster.
-func (cluster *cluster) checkErasure(watermark uint64) {
-	isDead := cluster.history.listDeadValues(watermark)
+// checkErasure searches every file for the values that the directory reports as erased. A disk that
+// was restored from a copy may hold those that its node admits to, which receipts then show.
+func (cluster *cluster) checkErasure() {
+	reported := cluster.observed.erasedThrough
+	if reported == 0 {
+		return
+	}
+	isDead := cluster.history.listDeadValues(uint64(reported))
+	cluster.counts["checked: erased values"] += uint64(len(isDead))
+	for _, machine := range cluster.machines {
+		if !machine.isRolledBack {
+			cluster.searchFiles(machine, isDead, reported)
+		} else if machine.node != nil {
+			watermark := min(reported, machine.node.Store.GetErasedThrough())
+			cluster.searchFiles(machine, cluster.history.listDeadValues(uint64(watermark)), watermark)
+		}
+	}
+}
+
+func (cluster *cluster) searchFiles(machine *machine, isDead map[checker.ValueHash]bool, watermark hlc.Timestamp) {
 	if len(isDead) == 0 {
 		return
 	}
-	cluster.counts["checked: erased values"] += uint64(len(isDead))
-	for _, machine := range cluster.machines {
-		if machine.isRolledBack {
-			continue
-		}
-		for _, name := range machine.disk.ListFiles() {
-			data, isLog := machine.disk.ReadFile(name), isLogFile(name)
-			for offset := bytes.IndexByte(data, markerPrefix); offset >= 0 && offset+len(marker{}) <= len(data); offset = bytes.IndexByte(data, markerPrefix) {
-				if value := cluster.history.markers[marker(data[offset:])]; isDead[value] && !(isLog && cluster.history.lateValues[value]) {
-					cluster.reportFailure("erasure: %s on node %d holds value %d, which is reported erased at %d", name, machine.id, value, watermark)
-				}
-				data = data[offset+1:]
+	for _, name := range machine.disk.ListFiles() {
+		data := machine.disk.ReadFile(name)
+		for offset := bytes.IndexByte(data, markerPrefix); offset >= 0 && offset+len(marker{}) <= len(data); offset = bytes.IndexByte(data, markerPrefix) {
+			if value := cluster.history.markers[marker(data[offset:])]; isDead[value] {
+				cluster.reportFailure("erasure: %s on node %d holds value %d, which is reported erased at %d", name, machine.id, value, watermark)
 			}
+			data = data[offset+1:]
 		}
 	}
+}
+
+// findUnerasedDisk returns an error if a node's files are behind the reported watermark.
+func (cluster *cluster) findUnerasedDisk() error {
+	for _, machine := range cluster.listRunning() {
+		if actual, reported := machine.node.Store.GetErasedThrough(), cluster.observed.erasedThrough; actual < reported {
+			return fmt.Errorf("node %d is erased through %d, but the directory has reported %d", machine.id, actual, reported)
+		}
+	}
+	return nil
 }

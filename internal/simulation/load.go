@@ -9,6 +9,8 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const (
@@ -27,16 +29,29 @@ func (cluster *cluster) startLoad() {
 		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second)))
 	}
 	cluster.scheduleCalls()
-	cluster.readInTheFuture(cluster.drawKey(), hlc.FromTime(cluster.world.GetWallTime()), cluster.futureReadCount)
+	if cluster.shardLead > 0 {
+		cluster.advanceShard(cluster.drawKey(), hlc.FromTime(cluster.world.GetWallTime().Add(cluster.shardLead)))
+	}
 }
 
-// readInTheFuture raises the timestamp of key's shard in count steps. Beyond the maximum clock
-// offset, the clocks that peers exchange no longer hide a missing rule between shards.
-func (cluster *cluster) readInTheFuture(key []byte, timestamp hlc.Timestamp, count int) {
-	if count > 0 {
-		timestamp = timestamp.Add(maxClockOffset / 2)
-		cluster.clients[0].runRead(&pb.Request{Get: &pb.GetRequest{Key: key, ReadTimestamp: uint64(timestamp)}}, func(*pb.Error) {
-			cluster.readInTheFuture(key, timestamp, count-1)
+// advanceShard raises the timestamp of key's shard, as a majority of wrong clocks would. Beyond the
+// maximum clock offset, the clocks that peers exchange no longer hide a missing rule between shards.
+func (cluster *cluster) advanceShard(key []byte, timestamp hlc.Timestamp) {
+	command := &shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: &pb.RequestId{}, CommitTimestamp: uint64(timestamp)}}}
+	cluster.proposeOnAll(key, command)
+	// The shard may have no leader yet.
+	if cluster.isFaultPhase() && hlc.Timestamp(cluster.history.highestTimestamp) < timestamp {
+		cluster.world.Schedule(100*time.Millisecond, func() { cluster.advanceShard(key, timestamp) })
+	}
+}
+
+// proposeOnAll offers command to every replica of key's shard. Only a leader accepts it.
+func (cluster *cluster) proposeOnAll(key []byte, command *shardpb.Command) {
+	for _, machine := range cluster.listRunning() {
+		store := machine.node.Store
+		machine.process.Post(func() {
+			id, _ := store.FindShard(key)
+			store.Propose(id, command, func(shard.Result) {})
 		})
 	}
 }

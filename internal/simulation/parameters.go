@@ -38,8 +38,8 @@ type parameters struct {
 	clockResolution time.Duration
 	// clockSkew bounds the permanent offset of each machine's clock.
 	clockSkew time.Duration
-	// futureReadCount is how many reads push one shard further ahead of every clock.
-	futureReadCount int
+	// shardLead is how far one shard's timestamps start ahead of every clock.
+	shardLead time.Duration
 	// isSlow widens the latencies of the network, the loop and the tasks.
 	isSlow bool
 	// responseLoss is the probability that a client's response is lost, so that it retries.
@@ -72,7 +72,7 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 		isBalancing:     random.IntN(4) == 0,
 		clockResolution: drawElement(random, time.Nanosecond, 50*time.Millisecond),
 		clockSkew:       drawElement(random, 0, 5*time.Millisecond, 200*time.Millisecond),
-		futureReadCount: drawElement(random, 0, 0, 0, 6),
+		shardLead:       drawElement(random, 0, 0, 0, 3*maxClockOffset),
 		isSlow:          random.IntN(3) == 0,
 		responseLoss:    drawElement(random, 0, 0, 0.05, 0.2),
 	}

@@ -38,6 +38,7 @@ func (cluster *cluster) checkRecovery() {
 		}
 		return nil
 	})
+	cluster.requireProgress(cluster.findUnerasedDisk)
 	client := cluster.newClient(false, progressTimeout)
 	cluster.checkReplicas(client)
 	cluster.requireSuccess("a purge of every shard", func(done func(*pb.Error)) {

@@ -344,7 +344,6 @@ func TestNodeThatStartsWithAWrongClockStampsNothing(t *testing.T) {
 	})
 }
 
-// The late retry is refused, but its entry holds the value, and is stamped after the purge.
 func TestRetriedValueIsErasedBeforeItsPurgeIsReported(t *testing.T) {
 	runScenario(t, func(parameters *parameters) {
 		parameters.historyDuration, parameters.erasureDeadline, parameters.budgets.SegmentBytes = 20*time.Second, 60*time.Second, 1

@@ -50,9 +50,6 @@ type cluster struct {
 	counts    Counts
 	failure   error
 	faultsEnd time.Duration
-	// duplicationEnd is when the network last could duplicate a message, and delayEnd when a fault
-	// last could delay a request or move a clock.
-	duplicationEnd, delayEnd time.Duration
 	// damaged are the nodes whose disk was lost, corrupted or replaced by an old copy.
 	damaged           map[identity.NodeID]bool
 	splitCount        int
@@ -84,6 +81,7 @@ func newCluster(options Options) *cluster {
 		history: newHistory(), observed: newObservations(),
 	}
 	cluster.parameters = drawParameters(cluster.random, options.Faults)
+	world.SetDuplicationFilter(mayDuplicate)
 	cluster.scheduleInspection()
 	return cluster
 }

@@ -27,6 +27,17 @@ func (store *Store) getErasureSlack() time.Duration {
 
 // getErasureTarget returns the watermark that every file of the node should have reached by now.
 func (store *Store) getErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
+	return max(store.getScheduledErasureTarget(physicalTime), store.maintenance.reportedErasedThrough)
+}
+
+// SetReportedErasedThrough tells the store the cluster's watermark. Only files from an old copy of
+// the disk are below it, and the store erases those without waiting for its schedule.
+func (store *Store) SetReportedErasedThrough(watermark hlc.Timestamp) {
+	store.maintenance.reportedErasedThrough = watermark
+}
+
+// getScheduledErasureTarget returns the watermark that the erasure deadline requires by now.
+func (store *Store) getScheduledErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
 	slack := store.getErasureSlack()
 	return physicalTime.Add(min(max(2*slack, minErasureReserve), 5*slack) - store.options.ErasureDeadline)
 }
@@ -36,7 +47,8 @@ func (store *Store) getErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
 func (store *Store) getShardErasureTarget(id identity.ShardID, physicalTime hlc.Timestamp) hlc.Timestamp {
 	const stepCount = 64
 	step := (uint64(id)*37 + uint64(store.options.NodeID)*13) % stepCount
-	return store.getErasureTarget(physicalTime).Add(store.getErasureSlack() / stepCount * time.Duration(step))
+	scheduled := store.getScheduledErasureTarget(physicalTime).Add(store.getErasureSlack() / stepCount * time.Duration(step))
+	return max(scheduled, store.maintenance.reportedErasedThrough)
 }
 
 // advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
@@ -80,21 +92,11 @@ func (store *Store) SetClusterVersion(version uint32) { store.maintenance.cluste
 // GetErasedThrough returns the node's watermark: none of its files holds a version that is deleted
 // or overwritten at that timestamp. It is MaxTimestamp if the node holds no data.
 func (store *Store) GetErasedThrough() hlc.Timestamp {
-	watermark := min(store.engine.GetErasedThrough(), store.getLogErasedThrough())
+	watermark := min(store.engine.GetErasedThrough(), store.log.GetLowestTimestamp())
 	for _, snapshot := range store.incoming {
 		watermark = min(watermark, snapshot.erasedThrough)
 	}
 	return watermark
-}
-
-// getLogErasedThrough returns the log's watermark. A version is deleted only after its commit, but
-// a retry logs its value again, up to the lifetime of a request later.
-func (store *Store) getLogErasedThrough() hlc.Timestamp {
-	lowest := store.log.GetLowestTimestamp()
-	if lowest == hlc.MaxTimestamp {
-		return lowest
-	}
-	return lowest.Add(-min(shard.RequestLifetime, store.options.History))
 }
 
 func (store *Store) sampleErasedThrough() {

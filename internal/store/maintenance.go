@@ -37,6 +37,8 @@ type maintenanceState struct {
 	clusterVersion uint32
 	// lowestErasedThrough is the lowest watermark since TakeErasedThrough last ran.
 	lowestErasedThrough hlc.Timestamp
+	// reportedErasedThrough is the cluster's watermark.
+	reportedErasedThrough hlc.Timestamp
 }
 
 func (store *Store) runMaintenance() {
@@ -115,9 +117,10 @@ func (store *Store) flushLargestBuffers(excessBytes int64) {
 // deadline. The log is kept that long so that a follower rarely needs a snapshot.
 func (store *Store) truncateLog() {
 	limit, logBytes := store.options.Budgets.LogBytes, store.log.GetBytes()
-	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.getLogErasedThrough()
+	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.log.GetLowestTimestamp()
 	target := store.getErasureTarget(physicalTime)
-	isOld := lowestTimestamp < target.Add(store.getErasureSlack()) || (len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
+	isOld := lowestTimestamp < max(target, store.getScheduledErasureTarget(physicalTime).Add(store.getErasureSlack())) ||
+		(len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
 	if logBytes <= limit && !isOld {
 		return
 	}

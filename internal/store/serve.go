@@ -44,8 +44,23 @@ func getRoutingKey(request *pb.Request) []byte {
 
 func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, respond Responder) {
 	target, failure := store.getReplica(id, local)
+	parameter, timestamp := "read_timestamp", hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp()))
+	if request.Write != nil {
+		parameter, timestamp = "cutoff", hlc.Timestamp(request.Write.Cutoff)
+	}
 	switch {
 	case failure != nil:
+	case !store.isTimestampAllowed(target, timestamp):
+		store.awaitTimestamp(parameter, timestamp, func(failure *pb.Error) {
+			switch {
+			case failure != nil:
+				respond(&pb.Response{Error: failure})
+			case id == identity.DirectoryShardID:
+				store.ServeDirectory(request, respond)
+			default:
+				store.Serve(request, respond)
+			}
+		})
 	case request.Write != nil:
 		target.Write(request.Write, respond)
 	case request.Get != nil:
@@ -111,6 +126,16 @@ func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, rea
 	target, failure := store.findReplica(id)
 	if failure != nil {
 		done(nil, failure)
+		return
+	}
+	if !store.isTimestampAllowed(target, readTimestamp) {
+		store.awaitTimestamp("read_timestamp", readTimestamp, func(failure *pb.Error) {
+			if failure != nil {
+				done(nil, failure)
+			} else {
+				store.WaitForTimestamp(id, span, readTimestamp, done)
+			}
+		})
 		return
 	}
 	target.WaitUntilReadable(&span, readTimestamp, func(failure *pb.Error) {

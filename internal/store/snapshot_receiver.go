@@ -51,7 +51,12 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 	}
 	snapshot.timeout = nil
 	snapshot.nextSequence++
-	store.runTask(env.TaskFlush, func() error { return snapshot.writer.WriteChunk(chunk.Data) }, func(err error) {
+	store.runTask(env.TaskFlush, func() error {
+		if chunk.Sequence == 0 {
+			return nil
+		}
+		return snapshot.writer.WriteChunk(chunk.Data)
+	}, func(err error) {
 		switch {
 		case err != nil:
 			if errors.Is(err, syscall.EIO) {

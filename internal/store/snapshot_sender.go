@@ -82,16 +82,16 @@ func (store *Store) startSnapshots() {
 			tree := leader.GetMachine().GetTree()
 			erasedThrough := tree.GetErasedThrough()
 			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
-			transfer.chunk = &storepb.SnapshotChunk{ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(),
-				Metadata: transfer.reader.GetMetadata(), ErasedThrough: uint64(erasedThrough)}
-			store.readSnapshotChunk(transfer)
+			// The first chunk has no rows. The receiver thus lowers its erasure watermark while this node
+			// still holds them, however long the network delays a chunk.
+			store.sendSnapshotChunk(transfer, &storepb.SnapshotChunk{ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(),
+				Metadata: transfer.reader.GetMetadata(), ErasedThrough: uint64(erasedThrough)})
 		}
 	}
 }
 
 func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 	chunk := transfer.chunk
-	transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
 	store.runTask(env.TaskFlush, func() (err error) {
 		chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes)
 		return err
@@ -109,6 +109,7 @@ func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 }
 
 func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk) {
+	transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
 	store.stats.SentSnapshotBytes += uint64(len(chunk.Data))
 	snapshotMethod.Call(store.options.Endpoint, transfer.follower.GetNode(), chunk, snapshotChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
 		switch {

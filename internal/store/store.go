@@ -84,6 +84,7 @@ type Store struct {
 	outgoing    outgoingSnapshots
 	incoming    map[identity.ShardID]*incomingSnapshot
 	maintenance maintenanceState
+	timestamps  timestampState
 	hasFailed   bool
 }
 
@@ -142,6 +143,7 @@ func Open(options Options) (*Store, error) {
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
 	snapshotMethod.Handle(options.Endpoint, store.handleSnapshotChunk)
+	highestTimestampMethod.Handle(options.Endpoint, store.handleTimestampPoll)
 	options.Liveness.Subscribe(store.handlePeerEvent)
 	options.Loop.Post(store.startRecoveredReplicas)
 	return store, nil

@@ -1,7 +1,9 @@
 // Package transport carries messages between the nodes of a cluster.
 //
-// Delivery is best effort: a message may be lost, delayed, reordered or duplicated, but is never
-// altered. On a healthy connection, the messages of one channel arrive in order.
+// Delivery is best effort: a message may be lost, delayed or reordered, but is never altered or
+// duplicated: a message leaves its queue before it is written, and no connection resends it. A
+// refusal of a forwarded write means "not applied" only because of that.
+// On a healthy connection, the messages of one channel arrive in order.
 package transport
 
 import (

@@ -70,6 +70,9 @@ func (world *World) Heal() {
 // SetFilter installs filter, or removes the current one if it is nil.
 func (world *World) SetFilter(filter Filter) { world.filter = filter }
 
+// SetDuplicationFilter limits duplication to the messages for which filter returns true.
+func (world *World) SetDuplicationFilter(filter Filter) { world.duplicationFilter = filter }
+
 // ResetConnection reports a disconnect to both nodes, although both keep running.
 func (world *World) ResetConnection(left, right identity.NodeID) {
 	world.transports[left].postDisconnect(right)
@@ -85,7 +88,7 @@ func (world *World) getLink(from, to identity.NodeID) *link {
 }
 
 // transmit runs arrive once for each copy of a packet that the link delivers.
-func (world *World) transmit(from, to identity.NodeID, arrive func()) {
+func (world *World) transmit(from, to identity.NodeID, mayDuplicate bool, arrive func()) {
 	state, conditions := world.getLink(from, to), world.conditions
 	if state.conditions != nil {
 		conditions = *state.conditions
@@ -95,7 +98,7 @@ func (world *World) transmit(from, to identity.NodeID, arrive func()) {
 	}
 	arrivalTime := max(state.lastArrivalTime, world.now+conditions.Latency.drawDelay(world.random))
 	extraDelay := Latency{Max: conditions.ReorderDelay}
-	if drawOutcome(world.random, conditions.DuplicateProbability) {
+	if drawOutcome(world.random, conditions.DuplicateProbability) && mayDuplicate {
 		world.events.Push(arrivalTime+extraDelay.drawDelay(world.random), arrive)
 	}
 	if drawOutcome(world.random, conditions.ReorderProbability) {
@@ -224,7 +227,8 @@ func (network *Transport) flushOutbox() {
 			network.process.Post(func() { network.deliverMessage(network, outgoing, timestamp) })
 		} else if world.filter == nil || world.filter(network.node, outgoing.to, outgoing.channel, outgoing.payload) {
 			network.peers[outgoing.to] = struct{}{}
-			world.transmit(network.node, outgoing.to, func() { network.handleArrival(outgoing, timestamp) })
+			mayDuplicate := world.duplicationFilter == nil || world.duplicationFilter(network.node, outgoing.to, outgoing.channel, outgoing.payload)
+			world.transmit(network.node, outgoing.to, mayDuplicate, func() { network.handleArrival(outgoing, timestamp) })
 		}
 	}
 }
@@ -235,7 +239,7 @@ func (network *Transport) handleArrival(outgoing message, timestamp hlc.Timestam
 	switch target := world.transports[outgoing.to]; {
 	case target != nil && target.process.isPoweredOff:
 	case target == nil || target.process.isDead:
-		world.transmit(outgoing.to, network.node, func() { network.postDisconnect(outgoing.to) })
+		world.transmit(outgoing.to, network.node, true, func() { network.postDisconnect(outgoing.to) })
 	default:
 		target.peers[network.node] = struct{}{}
 		target.process.Post(func() { target.deliverMessage(network, outgoing, timestamp) })
@@ -259,7 +263,7 @@ func (network *Transport) closeConnections() {
 	world := network.process.world
 	for _, peer := range slices.Sorted(maps.Keys(network.peers)) {
 		target := world.transports[peer]
-		world.transmit(network.node, peer, func() { target.postDisconnect(network.node) })
+		world.transmit(network.node, peer, true, func() { target.postDisconnect(network.node) })
 	}
 }
 

@@ -42,11 +42,11 @@ type World struct {
 	eventCount uint64
 	traceHash  uint64
 
-	conditions   Conditions
-	links        map[linkKey]*link
-	transports   map[identity.NodeID]*Transport // The latest of each node.
-	filter       Filter
-	processCount int
+	conditions                Conditions
+	links                     map[linkKey]*link
+	transports                map[identity.NodeID]*Transport // The latest of each node.
+	filter, duplicationFilter Filter
+	processCount              int
 }
 
 // NewWorld returns an empty world with DefaultConditions.

@@ -259,10 +259,12 @@ type Prepare struct {
 	HomeKey []byte                   `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	// The shard's span as the sender knows it. Unless it contains the actual span, part may be
 	// incomplete, and the command fails with WRONG_SHARD.
-	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
+	// The timestamp of the home shard's pending write, which is below the commit timestamp.
+	PendingTimestamp uint64 `protobuf:"fixed64,5,opt,name=pending_timestamp,json=pendingTimestamp,proto3" json:"pending_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -321,6 +323,13 @@ func (x *Prepare) GetEnd() []byte {
 		return x.End
 	}
 	return nil
+}
+
+func (x *Prepare) GetPendingTimestamp() uint64 {
+	if x != nil {
+		return x.PendingTimestamp
+	}
+	return 0
 }
 
 // Decide logs the home shard's decision and resolves its own part. The first decision is final.
@@ -977,11 +986,13 @@ func (x *PendingWrite) GetError() *tidemarkpb.Error {
 type PreparedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The write's ID and cutoff, with its mutations and range deletes in the shard's span.
-	Part          *tidemarkpb.WriteRequest `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
-	HomeKey       []byte                   `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
-	Timestamp     uint64                   `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Part      *tidemarkpb.WriteRequest `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	HomeKey   []byte                   `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
+	Timestamp uint64                   `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// That of the Prepare, or zero on the home shard. The GC threshold does not pass it.
+	PendingTimestamp uint64 `protobuf:"fixed64,4,opt,name=pending_timestamp,json=pendingTimestamp,proto3" json:"pending_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PreparedWrite) Reset() {
@@ -1031,6 +1042,13 @@ func (x *PreparedWrite) GetHomeKey() []byte {
 func (x *PreparedWrite) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *PreparedWrite) GetPendingTimestamp() uint64 {
+	if x != nil {
+		return x.PendingTimestamp
 	}
 	return 0
 }
@@ -1431,12 +1449,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13set_cluster_version\x18\n" +
 	" \x01(\v2$.tidemark.shard.v1.SetClusterVersionH\x00R\x11setClusterVersion\x123\n" +
 	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoinB\x06\n" +
-	"\x04kind\"{\n" +
+	"\x04kind\"\xa8\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\fR\x03end\"\x84\x01\n" +
+	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
+	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\"\x84\x01\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
@@ -1479,11 +1498,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\arequest\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12(\n" +
-	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\"w\n" +
+	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\"\xa4\x01\n" +
 	"\rPreparedWrite\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"\xcf\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
+	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xcf\x01\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +

@@ -33,6 +33,7 @@ type SnapshotChunk struct {
 	Metadata []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// In the first chunk: the erasure watermark of the sender's files.
 	ErasedThrough uint64 `protobuf:"fixed64,5,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
+	// In every later chunk.
 	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	IsLast        bool   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -218,6 +219,60 @@ func (x *DataLoss) GetCompleteShardIds() []uint64 {
 	return nil
 }
 
+// HighestTimestamp is the highest timestamp that a node knows the cluster to have issued.
+type HighestTimestamp struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// A voter on the node may have lost entries that it acknowledged.
+	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HighestTimestamp) Reset() {
+	*x = HighestTimestamp{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HighestTimestamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HighestTimestamp) ProtoMessage() {}
+
+func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HighestTimestamp.ProtoReflect.Descriptor instead.
+func (*HighestTimestamp) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HighestTimestamp) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *HighestTimestamp) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
@@ -237,7 +292,10 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\"8\n" +
 	"\bDataLoss\x12,\n" +
-	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIdsB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\"U\n" +
+	"\x10HighestTimestamp\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncompleteB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -251,11 +309,12 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_store_storepb_store_proto_goTypes = []any{
-	(*SnapshotChunk)(nil), // 0: tidemark.store.v1.SnapshotChunk
-	(*SnapshotReply)(nil), // 1: tidemark.store.v1.SnapshotReply
-	(*DataLoss)(nil),      // 2: tidemark.store.v1.DataLoss
+	(*SnapshotChunk)(nil),    // 0: tidemark.store.v1.SnapshotChunk
+	(*SnapshotReply)(nil),    // 1: tidemark.store.v1.SnapshotReply
+	(*DataLoss)(nil),         // 2: tidemark.store.v1.DataLoss
+	(*HighestTimestamp)(nil), // 3: tidemark.store.v1.HighestTimestamp
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -276,7 +335,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,31 @@
+package tidemark_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// findFaultPackages builds a command, and returns the fault-injecting packages that its binary has code from.
+func findFaultPackages(t *testing.T, command string) (found []string) {
+	path := filepath.Join(t.TempDir(), "binary")
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", path, command).CombinedOutput()
+	require.NoError(t, err, string(output))
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for _, name := range []string{"internal/chaos", "internal/simulation", "internal/env/simenv", "internal/env/memfs"} {
+		if strings.Contains(string(content), modulePrefix+name+".") { // The prefix of its function names.
+			found = append(found, name)
+		}
+	}
+	return found
+}
+
+func TestReleaseBinaryHasNoFaultInjection(t *testing.T) {
+	require.Empty(t, findFaultPackages(t, "./cmd/tidemark"))
+	require.Contains(t, findFaultPackages(t, "./cmd/tidemark-chaos"), "internal/chaos")
+}
