@@ -102,7 +102,7 @@ func TestRetryOfAnUnappliedWriteIsNotLogged(t *testing.T) {
 
 // The deposed leader has not seen the write, and logs its retry with a timestamp long after the purge.
 func TestRetryOnADeposedLeaderDelaysTheErasureReport(t *testing.T) {
-	runScenario(t, shortenHistory, func(scenario *scenario) {
+	runScenario(t, func(parameters *parameters) { shortenHistory(parameters); parameters.budgets.SegmentBytes = 1 << 20 }, func(scenario *scenario) {
 		deposed, write := scenario.listVoters()[0], scenario.makePut(1)
 		scenario.isolateMachines(deposed)
 		deposed.process.Pause()
