@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/workload"
 )
 
 func init() {
@@ -24,20 +27,17 @@ func runCheckpoint(harness *Harness) {
 	config.Settings = append(config.Settings, "--history=10s", "--erasure-deadline=30s")
 	config.Load.Retention, config.Load.AuditHistory, config.Load.RowsPerRangeDelete = 5*time.Second, 5*time.Second, 50
 	harness.StartClusterWithLoad(config)
-	crashCounts := map[fileOperation]int{}
-	harness.crashDuringMaintenance(crashCounts)
-	if !harness.IsShort {
-		harness.crashDuringSnapshots(crashCounts)
-	}
-	for operation := range operationSyncDirectory + 1 {
-		harness.RecordMetric(fmt.Sprintf("crashes_at_%v", operation), float64(crashCounts[operation]))
+	harness.crashAtSuccessiveOperations()
+	for _, task := range selectSize(harness, []storageTask{taskRecovery, taskCheckpoint, taskCompaction, taskSnapshot}, []storageTask{taskCheckpoint}) {
+		harness.crashAtEveryOperation(task)
 	}
 	harness.crashDuringCrossShardPurges()
+	harness.crashAtEveryPurgeStep()
 }
 
-// crashDuringMaintenance crashes nodes at the first, second and each later change to their tables
-// and manifest, counted from a restart. That covers recovery, flushes, compactions and removals.
-func (harness *Harness) crashDuringMaintenance(crashCounts map[fileOperation]int) {
+// crashAtSuccessiveOperations crashes two nodes at once, at the first, second and each later change
+// to their tables and manifest. Tasks overlap, so it reaches their combinations.
+func (harness *Harness) crashAtSuccessiveOperations() {
 	harness.PrintProgress("crashing at successive file operations")
 	for countdown := int64(1); countdown <= selectSize[int64](harness, 60, 6); countdown += 2 {
 		victims := harness.DrawNodes(2)
@@ -47,52 +47,140 @@ func (harness *Harness) crashDuringMaintenance(crashCounts map[fileOperation]int
 		}
 		for _, victim := range victims {
 			harness.waitForExit(victim)
-			crashCounts[fileOperation(harness.GetFaults(victim).CrashOperation.Load())]++
 		}
 		harness.RestoreCluster()
 		harness.ComputeDigest(0)
 	}
 }
 
-// crashDuringSnapshots leaves a node behind the others' logs, and crashes it ever later after each
-// restart, until it has installed a snapshot of every shard.
-func (harness *Harness) crashDuringSnapshots(crashCounts map[fileOperation]int) {
-	victim := harness.DrawNodes(1)[0]
-	harness.PrintProgress("keeping node %d down until it needs snapshots", victim.ID)
-	harness.KillNodes(victim)
-	survivors := harness.ListOtherNodes(victim)
-	// The log is truncated at 48 MiB even if a follower lags.
-	harness.waitForCounter(survivors[0], "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", survivors[0])+64<<20)
-	initialBytes := harness.SumCounter("store_sent_snapshot_bytes", survivors...)
-	faults, crashCount := harness.GetFaults(victim), 0
-	for countdown := int64(1); ; countdown += 1 + countdown/16 {
-		faults.CrashCountdown.Store(countdown)
-		harness.LaunchNodes(victim)
-		harness.ExpectExit(victim)
-		if harness.waitForExitOrReadiness(victim) {
-			break
+// crashAtEveryOperation crashes one node at each point of task in turn, until the task has run to
+// its end several times without reaching a new one. It compares the replicas after each recovery.
+func (harness *Harness) crashAtEveryOperation(task storageTask) {
+	name, victim := storageTasks[task].name, harness.DrawNodes(1)[0]
+	harness.PrintProgress("crashing node %d at every file operation of a %s", victim.ID, name)
+	crashCounts, totalCount := map[fileOperation]int{}, 0
+	for harness.runTaskUntilCrash(task, victim) {
+		crashCounts[fileOperation(harness.GetFaults(victim).CrashOperation.Load())]++
+		totalCount++
+		// A node that caught up would need no further snapshot.
+		if task != taskSnapshot {
+			harness.RestoreCluster()
+			harness.ComputeDigest(0)
 		}
-		crashCounts[fileOperation(faults.CrashOperation.Load())]++
-		crashCount++
 	}
-	faults.CrashCountdown.Store(0)
 	harness.KillNodes(victim)
 	harness.RestoreCluster()
 	harness.ComputeDigest(0)
-	harness.ExpectAtLeast("snapshot_crash_count", float64(crashCount), 1)
-	harness.ExpectAtLeast("snapshot_mib", (harness.SumCounter("store_sent_snapshot_bytes", survivors...)-initialBytes)/(1<<20), 1)
+	harness.RecordMetric(name+"_crash_point_count", float64(totalCount))
+	// Each task creates, writes and syncs a file and its directory, and writes and syncs a second file.
+	for operation, minimum := range [...]float64{operationCreate: 1, operationWrite: 2, operationSync: 2, operationSyncDirectory: 1} {
+		harness.ExpectAtLeast(fmt.Sprintf("%s_crashes_at_%v", name, fileOperation(operation)), float64(crashCounts[fileOperation(operation)]), minimum)
+	}
 }
 
-func (harness *Harness) waitForExitOrReadiness(node *local.Node) (isReady bool) {
-	admin := pb.NewAdminClient(harness.GetConnection(node))
-	harness.WaitUntil("the node crashes or is ready", recoveryTimeout, func() error {
+// runTaskUntilCrash makes victim run task, and reports whether it crashed at a new point.
+func (harness *Harness) runTaskUntilCrash(task storageTask, victim *local.Node) (hasCrashed bool) {
+	counter, runCount := "store_engine_"+storageTasks[task].name+"_count", 3.0
+	switch {
+	case task == taskRecovery:
+		harness.KillNodes(victim)
+		runCount = 0
+	case task == taskSnapshot && victim.GetExitError() == nil:
+		harness.leaveBehindLog(victim)
+	case task != taskSnapshot:
+		runCount += harness.SumCounter(counter, victim)
+	}
+	harness.GetFaults(victim).CrashPoints.Task.Store(uint32(task))
+	harness.LaunchNodes(victim)
+	harness.ExpectExit(victim)
+	admin := pb.NewAdminClient(harness.GetConnection(victim))
+	harness.WaitUntil("the node crashes or finishes its "+storageTasks[task].name, recoveryTimeout, func() error {
 		status, _ := admin.GetNodeStatus(harness.Context, &pb.GetNodeStatusRequest{})
-		if isReady = status.GetIsReady(); !isReady && node.GetExitError() == nil {
-			return errors.New("it still catches up")
+		if hasCrashed = victim.GetExitError() != nil; hasCrashed || status.GetIsReady() && (task == taskSnapshot || status.Counters[counter] >= runCount) {
+			return nil
+		}
+		return errors.New("it has done neither")
+	})
+	// Crashes after the commits of its snapshots may have left it with none to install.
+	if task == taskSnapshot && !hasCrashed && harness.SumCounter("store_installed_snapshots", victim) == 0 {
+		return harness.runTaskUntilCrash(task, victim)
+	}
+	return hasCrashed
+}
+
+// leaveBehindLog keeps victim down until the others have truncated the entries that it needs.
+func (harness *Harness) leaveBehindLog(victim *local.Node) {
+	harness.KillNodes(victim)
+	survivor := harness.ListOtherNodes(victim)[0]
+	// The log is truncated at 48 MiB even if a follower lags.
+	harness.waitForCounter(survivor, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", survivor)+64<<20)
+}
+
+// crashAtEveryPurgeStep crashes the home shard's leader, a participant's, or every node, at the
+// moment when it has synced each command of a purge of three shards. The cluster has no other load,
+// and the caller does not retry.
+func (harness *Harness) crashAtEveryPurgeStep() {
+	config := harness.NewClusterConfig()
+	config.LosesUnsyncedWrites, config.Settings = true, []string{disableBalancing}
+	keys := [][]byte{[]byte("purged/1"), []byte("purged/2"), []byte("purged/3")}
+	config.SplitKeys = keys[1:]
+	harness.StartCluster(config)
+	harness.PrintProgress("crashing at every step of a cross-shard purge")
+	session, span := harness.newSession(), client.NewPrefixSpan([]byte("purged/"))
+	for stepIndex, step := range purgeSteps {
+		for round := range selectSize(harness, 3, 1) {
+			var cutoff client.Timestamp
+			for _, key := range keys {
+				result, err := session.sendWrite(&workload.Write{Mutations: []workload.Mutation{{Key: key, Value: harness.drawBytes(16)}}})
+				harness.RequireNoError(err, "put a row")
+				cutoff = max(cutoff, result.CommitTimestamp)
+			}
+			victims := harness.Cluster.Nodes
+			if round > 0 {
+				leader, _ := harness.FindLeader(keys[round-1])
+				victims = []*local.Node{leader}
+			}
+			harness.interruptPurge(session, &workload.Write{RangeDeletes: []client.Span{span}, Cutoff: cutoff}, stepIndex, victims)
+			_, err := session.scanRows(span, client.ScanOptions{})
+			harness.RequireNoError(err, "read the purged span")
+			// A participant resolves only a decision that is committed.
+			rowCount := len(session.history.Reads[len(session.history.Reads)-1].Rows)
+			if isDecided := step.name == "resolve" || step.name == "finish"; rowCount != 0 && (rowCount != len(keys) || isDecided) {
+				harness.ReportFailure("%d of %d rows remain after %d nodes crashed at the step %q", rowCount, len(keys), len(victims), step.name)
+			}
+		}
+	}
+	harness.ExpectAtLeast("step_crash_removed_row_count", float64(session.checkHistory().RemovedRowCount), 1)
+}
+
+// interruptPurge sends purge, crashes victims at a step of it, and waits until the cluster has ended it.
+func (harness *Harness) interruptPurge(session *session, purge *workload.Write, stepIndex int, victims []*local.Node) {
+	harness.ExpectExit(victims...)
+	for _, victim := range victims {
+		harness.GetFaults(victim).CrashPurgeCutoff.Store(int64(purge.Cutoff))
+		harness.GetFaults(victim).CrashPurgeStep.Store(int64(stepIndex + 1))
+	}
+	ctx, cancel := context.WithCancel(harness.Context)
+	defer cancel()
+	var call sync.WaitGroup
+	call.Go(func() { _, _ = session.sendWriteUntil(ctx, purge) }) // The session records the outcome.
+	harness.WaitUntil("a node crashes at the step "+purgeSteps[stepIndex].name, recoveryTimeout, func() error {
+		if !slices.ContainsFunc(victims, func(victim *local.Node) bool { return victim.GetExitError() != nil }) {
+			return errors.New("none has")
 		}
 		return nil
 	})
-	return isReady
+	cancel()
+	harness.KillNodes(victims...)
+	call.Wait()
+	harness.RestoreCluster()
+	harness.ComputeDigest(0)
+	harness.WaitUntil("the purge has ended", recoveryTimeout, func() error {
+		if count := harness.SumCounter("coordinator_active_cross_shard_count", harness.Cluster.Nodes...); count > 0 {
+			return fmt.Errorf("%v cross-shard writes are active", count)
+		}
+		return nil
+	})
 }
 
 // crashDuringCrossShardPurges slows every sync, so that the steps of two-phase commit are far

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/wilvane/tidemark/client"
@@ -17,6 +18,8 @@ func init() {
 		{Name: "failed-fsync", Summary: "A failed fsync stops the node, and loses nothing acknowledged", Run: runFailedSync},
 		{Name: "corrupt-table", Summary: "A corrupt table is detected, never served, and rebuilt from peers", Run: runCorruptTable},
 		{Name: "corrupt-log", Summary: "A corrupt log is detected, never served, and refilled from peers", Run: runCorruptLog},
+		{Name: "corrupt-manifest", Summary: "A node with a corrupt manifest starts, and is rebuilt from peers", Run: runCorruptManifest},
+		{Name: "three-corrupt-disks", Summary: "A shard that knows it may have lost writes waits for 'tidemark recover'", Run: runThreeCorruptDisks},
 		{Name: "full-disk", Summary: "A full disk refuses puts, while reads, purges and reclamation go on", Run: runFullDisk},
 		{Name: "slow-disks", Summary: "Leaders are elected even if every sync on every node takes seconds", Run: runSlowDisks},
 	} {
@@ -114,7 +117,7 @@ func (harness *Harness) newFlushingConfig() ClusterConfig {
 	config := harness.NewClusterConfig()
 	config.NodeMemoryBytes, config.Settings = minNodeMemoryBytes, []string{disableBalancing}
 	config.Load.Rate, config.Load.ValueBytes, config.Load.ReadsPerWrite = selectSize(harness, 4000.0, 500), selectSize(harness, 4<<10, 24<<10), 0.02
-	config.Load.AuditInterval, config.Load.Concurrency = 200*time.Millisecond, selectSize(harness, 0, 4)
+	config.Load.AuditInterval, config.Load.Concurrency = 200*time.Millisecond, harness.limitConcurrency(4)
 	return config
 }
 
@@ -123,9 +126,6 @@ func runCorruptTable(harness *Harness) {
 	window := harness.Runner.StartWindow()
 	for _, victim := range harness.DrawNodes(selectSize(harness, 2, 1)) {
 		harness.waitForCounter(victim, "store_engine_table_bytes", 2<<20)
-		if harness.IsShort {
-			harness.Runner.SetRate(20)
-		}
 		harness.KillNodes(victim)
 		harness.corruptFiles(victim, filepath.Join(tableDirectoryName, "*.table"), 64<<10)
 		harness.LaunchNodes(victim)
@@ -137,6 +137,45 @@ func runCorruptTable(harness *Harness) {
 		harness.WaitUntilHealthy()
 	}
 	harness.ExpectNoErrors(window.Stop())
+}
+
+func runCorruptManifest(harness *Harness) {
+	harness.StartClusterWithLoad(harness.newFlushingConfig())
+	window := harness.Runner.StartWindow()
+	victims := harness.DrawNodes(2)
+	harness.waitForCounter(victims[0], "store_engine_table_bytes", 2<<20)
+	harness.KillNodes(victims...)
+	for _, victim := range victims {
+		harness.corruptFiles(victim, filepath.Join(tableDirectoryName, "MANIFEST"), 256)
+	}
+	harness.RestartNodes(victims...)
+	harness.WaitUntilHealthy()
+	for _, victim := range victims {
+		harness.expectLogText(victim, "read manifest")
+		harness.ExpectAtLeast("installed_snapshot_count", harness.SumCounter("store_installed_snapshots", victim), 1)
+	}
+	harness.PrintProgress("killing two other nodes, so that every quorum includes the repaired ones")
+	harness.KillNodes(harness.DrawNodes(2, victims...)...)
+	harness.putProbe("repaired")
+	harness.ExpectNoErrors(window.Stop())
+}
+
+// runThreeCorruptDisks leaves the fault model, so it has no load whose writes the checker would expect.
+func runThreeCorruptDisks(harness *Harness) {
+	harness.StartCluster(harness.NewClusterConfig())
+	harness.putProbe("on every disk")
+	harness.ComputeDigest(0)
+	harness.KillNodes(harness.Cluster.Nodes...)
+	for _, victim := range harness.DrawNodes(3) {
+		harness.corruptFiles(victim, filepath.Join(logDirectoryName, "*.log"), 256)
+	}
+	harness.LaunchNodes(harness.Cluster.Nodes...)
+	harness.expectNoAnswer()
+	harness.expectRecoveryAdvice(nil)
+	if output, err := harness.RunCommand("", "recover", "--yes"); !strings.Contains(output, "known to have lost data") {
+		harness.ReportFailure("recover ended with %v, and does not name the loss: %s", err, output)
+	}
+	harness.expectProbe("on every disk")
 }
 
 func runCorruptLog(harness *Harness) {

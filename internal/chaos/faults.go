@@ -40,8 +40,12 @@ type Faults struct {
 	// CrashCountdown, if positive, is decremented by each change to a table or manifest file. The
 	// process kills itself instead of making the change that brings it to zero.
 	CrashCountdown atomic.Int64
-	// CrashOperation is the fileOperation that CrashCountdown last stopped.
+	CrashPoints    CrashPoints
+	// CrashOperation is the fileOperation that CrashCountdown or CrashPoints last stopped.
 	CrashOperation atomic.Uint32
+	// CrashPurgeStep, if positive, is a position in purgeSteps, counted from 1. The process kills itself
+	// once it has synced that command above CrashPurgeCutoff, before it acknowledges or applies it.
+	CrashPurgeStep, CrashPurgeCutoff atomic.Int64
 	// HoldsApply keeps committed entries unapplied.
 	HoldsApply atomic.Bool
 }
@@ -72,9 +76,10 @@ func (set *NodeSet) containsNode(node identity.NodeID) bool {
 
 // Clear ends every fault except BuffersWrites, which is harmless by itself.
 func (faults *Faults) Clear() {
+	faults.CrashPoints.Task.Store(0)
 	faults.BlockedSenders.Clear()
 	faults.BlockedReceivers.Clear()
-	for _, value := range []*atomic.Int64{&faults.ClockOffset, &faults.SyncDelay, &faults.CapacityBytes, &faults.CrashCountdown} {
+	for _, value := range []*atomic.Int64{&faults.ClockOffset, &faults.SyncDelay, &faults.CapacityBytes, &faults.CrashCountdown, &faults.CrashPurgeStep} {
 		value.Store(0)
 	}
 	for _, flag := range []*atomic.Bool{&faults.IsDiskStalled, &faults.FailsSync, &faults.HoldsApply} {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -50,10 +49,10 @@ type faultyFS struct {
 func (system *faultyFS) beginChange(operation fileOperation, directory string) error {
 	faults := system.faults
 	waitWhileSet(&faults.IsDiskStalled)
-	if faults.CrashCountdown.Load() > 0 && filepath.Base(directory) == tableDirectoryName && faults.CrashCountdown.Add(-1) == 0 {
+	if faults.CrashCountdown.Load() > 0 && filepath.Base(directory) == tableDirectoryName && faults.CrashCountdown.Add(-1) == 0 ||
+		faults.CrashPoints.claimPoint() {
 		faults.CrashOperation.Store(uint32(operation))
-		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
-		select {}
+		killProcess()
 	}
 	if operation != operationSync && operation != operationSyncDirectory {
 		return nil
@@ -153,7 +152,11 @@ func (file faultyFile) Sync() error {
 	if err := file.system.beginChange(operationSync, file.directory); err != nil {
 		return err
 	}
-	return file.File.Sync()
+	err := file.File.Sync()
+	if file.system.hasLoggedPurgeStep(file.directory) {
+		killProcess()
+	}
+	return err
 }
 
 func (file faultyFile) Truncate(size int64) error {

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -88,14 +90,23 @@ func (harness *Harness) NewClusterConfig() ClusterConfig {
 	load.Seed, load.TenantCount = harness.Seed, selectSize(harness, 1000, 50)
 	load.Rate = cmp.Or(harness.Rate, selectSize(harness, 20_000.0, 1000))
 	load.Retention, load.RowsPerRangeDelete = 20*time.Second, selectSize(harness, 500, 50)
-	// Few calls in flight keep a short run from overloading a slow machine.
-	load.Concurrency = selectSize(harness, 0, 32)
+	load.Concurrency = harness.limitConcurrency(32)
 	load.HasConditionalEdits, load.CrossShardShare = true, 0.05
 	load.AuditHistory, load.AuditInterval = 20*time.Second, selectSize(harness, 10*time.Millisecond, 50*time.Millisecond)
 	return ClusterConfig{
 		NodeCount: local.DefaultNodeCount, ShardCount: selectSize(harness, 10, 4), NodeMemoryBytes: 256 << 20,
 		ClientTimeout: selectSize(harness, client.DefaultTimeout, recoveryTimeout), Load: load,
 	}
+}
+
+// limitConcurrency returns callCount for a short run on fewer cores than nodes, or under the race
+// detector, where an open-loop load outruns the cluster. Otherwise it returns zero, which is no limit.
+func (harness *Harness) limitConcurrency(callCount int) int {
+	build, _ := debug.ReadBuildInfo()
+	if harness.IsShort && (runtime.NumCPU() < local.DefaultNodeCount || slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})) {
+		return callCount
+	}
+	return 0
 }
 
 // StartCluster starts a cluster and connects to it, after finishing the previous one.

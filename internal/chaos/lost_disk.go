@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -92,18 +91,12 @@ func (harness *Harness) expectRecoveryAdvice(missing []*local.Node) {
 		}
 		return nil
 	})
-	harness.WaitUntil("status explains the wait", statusTimeout, func() error {
-		if output, _ := harness.RunCommand("", "status"); !strings.Contains(output, "tidemark recover") {
-			return errors.New(output)
-		}
-		return nil
-	})
-	harness.WaitUntil("recover states its risk, and stops when it is declined", statusTimeout, func() error {
-		if output, err := harness.RunCommand("no\n", "recover"); err == nil || !strings.Contains(output, "RISK") {
-			return errors.New(output)
-		}
-		return nil
-	})
+	if output, _ := harness.RunCommand("", "status"); !strings.Contains(output, "tidemark recover") {
+		harness.ReportFailure("status does not explain the wait: %s", output)
+	}
+	if output, err := harness.RunCommand("no\n", "recover"); err == nil || !strings.Contains(output, "RISK") {
+		harness.ReportFailure("recover does not state its risk and stop when it is declined: %s", output)
+	}
 }
 
 func runOldDisk(harness *Harness) {

@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,7 @@ const (
 	promotionValueBytes = 1024
 	promotionBatchRows  = 16
 	undecidedPurgeCount = 20
+	maxSetupCount       = 5
 )
 
 // promotion is one cluster whose followers take over with a backlog.
@@ -53,8 +56,14 @@ type promotion struct {
 func runPromotion(harness *Harness) {
 	rangeDeleteCount, backlogBytes := selectSize(harness, 50_000, 500), selectSize(harness, 256<<20, 2<<20)
 	measure := func(name string, shardCount, divisor int) float64 {
-		run := &promotion{name: name, shardCount: shardCount, rangeDeleteCount: rangeDeleteCount / divisor, backlogBytes: backlogBytes / divisor}
-		return run.measurePromotion(harness)
+		for range maxSetupCount {
+			run := &promotion{name: name, shardCount: shardCount, rangeDeleteCount: rangeDeleteCount / divisor, backlogBytes: backlogBytes / divisor}
+			if elapsedMs, isMeasured := run.measurePromotion(harness); isMeasured {
+				return elapsedMs
+			}
+		}
+		harness.Abort("an election or a flush interrupted each of %d attempts to build the backlog", maxSetupCount)
+		return 0
 	}
 	measure("many_shards", selectSize(harness, 75, 3), 1)
 	if !harness.IsShort {
@@ -129,7 +138,8 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 	return bufferBudgetBytes
 }
 
-func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
+// measurePromotion ends early if an election or a flush precedes the kill. Its calls are still checked.
+func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64, isMeasured bool) {
 	// A node starts to flush at three quarters of its budget.
 	bufferBytes := run.startCluster(harness) * 65 / 100
 	harness.PrintProgress("filling the write buffers")
@@ -138,13 +148,24 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	}
 	harness.ComputeDigest(0) // It waits until every replica has applied those writes.
 	run.setHold(true)
-	// On a starved machine a held follower can win an election, and would then block the writes for ever.
-	defer time.AfterFunc(selectSize(harness, time.Minute, 10*time.Second), func() { run.setHold(false) }).Stop()
+	stopWatching := run.watchLeader()
+	defer stopWatching()
 	harness.PrintProgress("logging a backlog that the followers do not apply")
 	run.sendWrites(run.backlogBytes, run.rangeDeleteCount)
 	digestTimestamp, err := run.scanRows(run.getShardSpan(0), client.ScanOptions{Limit: 1000})
 	harness.RequireNoError(err, "read from the old leader")
 	purges := run.startUndecidedPurges()
+	bufferedBytes := math.Inf(1)
+	for _, follower := range run.followers {
+		bufferedBytes = min(bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
+	}
+	if stopWatching(); !run.isHeld.Load() || bufferedBytes < 0.8*float64(bufferBytes) {
+		harness.PrintProgress("the leader lost a shard, or a follower flushed, before the kill")
+		run.setHold(false)
+		harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
+		run.checkHistory()
+		return 0, false
+	}
 	run.assertBacklog(bufferBytes)
 
 	harness.PrintProgress("killing the leader of %d shards", run.shardCount)
@@ -162,7 +183,26 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64) {
 	harness.ExpectTimedAtMost(run.name+"_promotion_ms", elapsedMs, promotionLimitMs)
 	harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
 	run.compareStates(digestTimestamp)
-	return elapsedMs
+	return elapsedMs, true
+}
+
+// watchLeader ends the hold if the leader loses a shard, as it may on a starved machine: a held
+// follower that leads would block the writes for ever.
+func (run *promotion) watchLeader() (stop func()) {
+	ctx, cancel := context.WithCancel(run.harness.Context)
+	admin := pb.NewAdminClient(run.harness.GetConnection(run.leader))
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for workload.SleepFor(ctx, 100*time.Millisecond) == nil {
+			if status, err := admin.GetNodeStatus(ctx, &pb.GetNodeStatusRequest{}); err == nil && int(status.LeaderCount) < run.shardCount {
+				run.setHold(false)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watcher.Wait()
+	}
 }
 
 func (run *promotion) setHold(isHeld bool) {
@@ -196,21 +236,19 @@ func (run *promotion) startUndecidedPurges() *errgroup.Group {
 }
 
 // assertBacklog checks that whichever follower wins has logged the backlog and applied none of it.
-// A short run, whose machine may be too slow to arrange that, only reports it.
 func (run *promotion) assertBacklog(bufferBytes int) {
 	harness := run.harness
 	appliedCount, bufferedBytes := 0.0, math.Inf(1)
 	for _, follower := range run.followers {
-		if !harness.IsShort {
-			harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)
-		}
+		harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)
 		appliedCount = max(appliedCount, harness.SumCounter("store_engine_tombstone_count", follower))
 		bufferedBytes = min(bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
 	}
 	committedCount := harness.SumCounter("store_engine_tombstone_count", run.leader)
-	harness.ExpectTimedAtLeast(run.name+"_unapplied_range_deletes", committedCount-appliedCount, float64(run.rangeDeleteCount))
+	harness.ExpectAtMost(run.name+"_applied_range_deletes", appliedCount, 0)
+	harness.ExpectAtLeast(run.name+"_unapplied_range_deletes", committedCount, float64(run.rangeDeleteCount))
 	harness.RecordMetric(run.name+"_unapplied_write_mib", float64(run.backlogBytes)/(1<<20))
-	harness.ExpectTimedAtLeast(run.name+"_write_buffer_mib", bufferedBytes/(1<<20), 0.8*float64(bufferBytes>>20))
+	harness.ExpectAtLeast(run.name+"_write_buffer_mib", bufferedBytes/(1<<20), 0.8*float64(bufferBytes)/(1<<20))
 }
 
 // compareStates checks the state at timestamp after the drain, after flushes and compactions, and

@@ -31,10 +31,15 @@ func (harness *Harness) newSession() *session {
 func (session *session) getTime() time.Duration { return time.Since(session.harness.startTime) }
 
 func (session *session) sendWrite(write *workload.Write) (client.WriteResult, error) {
+	return session.sendWriteUntil(session.harness.Context, write)
+}
+
+// sendWriteUntil stops retrying when ctx ends.
+func (session *session) sendWriteUntil(ctx context.Context, write *workload.Write) (client.WriteResult, error) {
 	record := workload.BeginWriteRecord(write)
 	record.StartTime = session.getTime()
 	result, err := workload.WaitForResult(func(done func(client.WriteResult, error)) {
-		session.database.StartWrite(session.harness.Context, write, done)
+		session.database.StartWrite(ctx, write, done)
 	})
 	workload.EndWriteRecord(record, session.getTime(), result, err)
 	session.mutex.Lock()
