@@ -103,6 +103,19 @@ func TestWriteMovesToTheNewLeaderWithItsID(t *testing.T) {
 	}
 }
 
+func TestSilentFollowerIsPolledRarely(t *testing.T) {
+	cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response { return nil })
+	cluster.silentNode = 2
+	client := cluster.dial(t, Options{})
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeout(t.Context(), failedPollLifetime)
+	defer cancel()
+	require.ErrorIs(t, <-startPut(ctx, client), context.DeadlineExceeded)
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	require.LessOrEqual(t, cluster.silentPollCount, 1+uint32(time.Since(startTime)/failedPollLifetime))
+}
+
 func TestUnreachableLeaderIsReachedByForwarding(t *testing.T) {
 	cluster := startScriptedCluster(t, acknowledgeWrite)
 	cluster.servers[1].Stop()

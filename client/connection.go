@@ -58,6 +58,8 @@ type connection struct {
 	isDown atomic.Bool
 	// waitingSince is when the first request after the last response was queued, or zero.
 	waitingSince atomic.Int64
+	// failedPollTime is when a poll for a route last got no answer in time, or zero.
+	failedPollTime atomic.Int64
 	// batchInterval is the pause after a small batch that the node last asked for.
 	batchInterval atomic.Int64
 
@@ -101,6 +103,16 @@ func (connection *connection) isUp() bool { return connection != nil && !connect
 // isResponsive reports whether the node is up and has not been silent for stallTimeout.
 func (connection *connection) isResponsive(now time.Duration) bool {
 	return connection.isUp() && connection.getSilence(now) < stallTimeout
+}
+
+// answersPolls reports whether the node is responsive, and has left no recent poll unanswered. A node
+// that owes the client no response is not known to be silent in any other way.
+func (connection *connection) answersPolls(now time.Duration) bool {
+	if !connection.isResponsive(now) {
+		return false
+	}
+	failedTime := time.Duration(connection.failedPollTime.Load())
+	return failedTime == 0 || now-failedTime >= failedPollLifetime
 }
 
 // getSilence returns how long the node has owed a response without sending any.

@@ -33,7 +33,10 @@ const (
 	// silenceTimeout is how long a node may owe responses before its TCP connection is replaced.
 	// It exceeds the time for which a node retries a forwarded request.
 	silenceTimeout = 15 * time.Second
-	pollTimeout    = 250 * time.Millisecond
+	// A node that leaves a poll unanswered for pollTimeout is the last choice for failedPollLifetime.
+	pollTimeout, failedPollLifetime = stallTimeout, 2 * time.Second
+	// pollDeadline ends a poll. Its late answer is still of use.
+	pollDeadline = time.Second
 	// Of the calls that failed under one route, probeCount are retried per sweepInterval, and
 	// retriesPerRecovery more for each that succeeds. The backlog of an outage thus waits in the
 	// client, and leaves the nodes time for their elections.
@@ -281,14 +284,23 @@ func (monitor *monitor) pollRoute(route *pb.Route, connection *connection) {
 	}
 	monitor.polling[shardID] = true
 	client.goroutines.Go(func() {
-		ctx, cancel := context.WithTimeout(client.lifetime, pollTimeout)
+		endPoll := func() {
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
+			delete(monitor.polling, shardID)
+		}
+		timer := time.AfterFunc(pollTimeout, func() {
+			connection.failedPollTime.Store(int64(client.getTime()))
+			endPoll()
+		})
+		ctx, cancel := context.WithTimeout(client.lifetime, pollDeadline)
 		defer cancel()
 		request := &pb.GetRoutesRequest{Span: pb.NewSpan(route.Shard.GetKeySpan())}
 		if response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, request); err == nil {
 			_ = client.installRoutes(response, connection.address, false) // A node of another cluster is ignored.
 		}
-		monitor.mutex.Lock()
-		defer monitor.mutex.Unlock()
-		delete(monitor.polling, shardID)
+		if timer.Stop() {
+			endPoll()
+		}
 	})
 }

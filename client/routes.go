@@ -168,13 +168,16 @@ func (client *Client) listConnections() []*connection {
 }
 
 // findResponsiveConnection returns a random responsive node other than excluded, or nil. It
-// prefers the replicas of route. The caller holds routeMutex.
+// prefers the replicas of route, and among them those that answer polls. The caller holds routeMutex.
 func (client *Client) findResponsiveConnection(route *pb.Route, excluded identity.NodeID) *connection {
 	now := client.getTime()
 	replicas := route.GetShard().GetReplicas()
-	for _, index := range rand.Perm(len(replicas)) {
-		if node := replicas[index].GetNode(); node != excluded && client.connections[node].isResponsive(now) {
-			return client.connections[node]
+	order := rand.Perm(len(replicas))
+	for _, isUsable := range [...]func(*connection, time.Duration) bool{(*connection).answersPolls, (*connection).isResponsive} {
+		for _, index := range order {
+			if node := replicas[index].GetNode(); node != excluded && isUsable(client.connections[node], now) {
+				return client.connections[node]
+			}
 		}
 	}
 	for node, connection := range client.connections {

@@ -30,6 +30,8 @@ type scriptedCluster struct {
 	// script runs under mutex on the leader, and for requests that are not direct. It returns nil
 	// to leave a request unanswered.
 	script func(node uint32, request *pb.Request) *pb.Response
+	// silentNode answers no request for routes, and silentPollCount counts those.
+	silentNode, silentPollCount uint32
 	// writes holds the writes that reached script.
 	writes []*pb.WriteRequest
 }
@@ -94,9 +96,15 @@ func (cluster *scriptedCluster) getRoutes() []*pb.Route {
 	return []*pb.Route{{Shard: descriptor, LeaderNodeId: cluster.leader, Term: cluster.term}}
 }
 
-func (node *scriptedNode) GetRoutes(context.Context, *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
+func (node *scriptedNode) GetRoutes(ctx context.Context, _ *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
 	cluster := node.cluster
 	cluster.mutex.Lock()
+	if node.id == cluster.silentNode {
+		cluster.silentPollCount++
+		cluster.mutex.Unlock()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	defer cluster.mutex.Unlock()
 	return &pb.GetRoutesResponse{Routes: cluster.getRoutes(), Nodes: cluster.addresses, NodeId: node.id, ClusterId: 7}, nil
 }

@@ -36,7 +36,7 @@ groups:
         expr: avg_over_time(tidemark_disk_stalled[5m]) > 0.2
         labels: {severity: warning}
         annotations:
-          summary: "Log syncs on {{ $labels.instance }} often take longer than 500 ms."
+          summary: "Log syncs on {{ $labels.instance }} often take longer than 300 ms."
       - alert: TidemarkNodeLagging
         expr: avg_over_time(tidemark_replication_lag_seconds[10m]) > 2
         for: 5m

@@ -63,6 +63,10 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 	done func(*coordinatorpb.ShardResponse),
 ) {
 	request.IsDirectory, request.Term = job.isDirectory, route.GetTerm()
+	// The response has a route only if the term differs, and a route without a leader needs one.
+	if route.GetLeaderNodeId() == 0 {
+		request.Term = 0
+	}
 	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
 	coordinator := job.coordinator
 	if coordinator.calls[node].count >= maxCallCount && !job.isDirectory {

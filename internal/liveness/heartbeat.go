@@ -12,7 +12,7 @@ type Restriction uint8
 
 // The restrictions.
 const (
-	RestrictionDiskStalled Restriction = 1 << iota // A log sync has taken longer than the timeout.
+	RestrictionDiskStalled Restriction = 1 << iota // A log sync takes too long.
 	RestrictionClockOffset                         // The clock is too far from the peers' median.
 	RestrictionDraining                            // An operator is stopping or removing the node.
 )

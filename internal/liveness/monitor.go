@@ -20,8 +20,7 @@ import (
 const (
 	// HeartbeatInterval is the time between heartbeats to a watched peer.
 	HeartbeatInterval = 100 * time.Millisecond
-	// Timeout is the silence after which a peer is down, and the longest acceptable log sync, unless
-	// most nodes are that slow.
+	// Timeout is the silence after which a peer is down, unless most nodes stall.
 	Timeout = 500 * time.Millisecond
 
 	// distantPast is an active time that is older than every timeout.
@@ -241,7 +240,7 @@ func (monitor *Monitor) runTick() {
 	if monitor.options.GetSyncDelay != nil {
 		monitor.syncDelay = monitor.options.GetSyncDelay()
 	}
-	if monitor.syncDelay > monitor.stats.Timeout {
+	if monitor.isDiskStalled() {
 		restrictions |= RestrictionDiskStalled
 	}
 	monitor.setRestrictions(restrictions)

@@ -17,7 +17,9 @@ const (
 	commonStallNodeCount = 3
 	// stallTimeoutFactor is the ratio of a timeout to the stall that it must tolerate.
 	stallTimeoutFactor = 2
-	maxStall           = 10 * time.Second
+	// minDiskStall is the shortest log sync that costs a node its leaderships.
+	minDiskStall = 300 * time.Millisecond
+	maxStall     = 10 * time.Second
 	// A stall is remembered for stallLifetimeFactor times its duration, within these limits.
 	stallLifetimeFactor                = 10
 	minStallLifetime, maxStallLifetime = 5 * time.Second, 30 * time.Second
@@ -61,6 +63,18 @@ func (monitor *Monitor) IsStable(node identity.NodeID) bool {
 func (monitor *Monitor) updateTimeout() {
 	monitor.stats.CommonStall = monitor.findCommonValue(monitor.stall.value, func(state *peer) time.Duration { return state.stall })
 	monitor.stats.Timeout = max(Timeout, stallTimeoutFactor*min(monitor.stall.value, monitor.stats.CommonStall))
+}
+
+// isDiskStalled holds for a sync beyond the timeout, and sooner for one far slower than most peers'.
+func (monitor *Monitor) isDiskStalled() bool {
+	commonDelay := monitor.findCommonValue(monitor.syncDelay, func(state *peer) time.Duration { return state.syncDelay })
+	return monitor.syncDelay > min(monitor.stats.Timeout, max(minDiskStall, stallTimeoutFactor*commonDelay))
+}
+
+// HasFasterDisk reports whether the syncs of a watched node are much shorter than this node's.
+func (monitor *Monitor) HasFasterDisk(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && stallTimeoutFactor*state.syncDelay < monitor.syncDelay
 }
 
 // findCommonValue returns the highest value that commonStallNodeCount nodes reach, or a majority of fewer nodes.

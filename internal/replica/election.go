@@ -39,6 +39,9 @@ type electionState struct {
 	leaderChangeTime time.Duration
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
+	// earlyPreVote arrived at earlyPreVoteTime, while this replica still followed a leader.
+	earlyPreVote     *raftpb.Message
+	earlyPreVoteTime time.Duration
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.
@@ -159,6 +162,14 @@ func (replica *Replica) forgetLeader() {
 	_ = replica.raft.ForgetLeader()
 	replica.processReady()
 	replica.scheduleCampaign(replica.getCampaignStagger())
+	// Failure detectors differ by up to a heartbeat interval. The first candidate's request is answered
+	// now, as if the network had delayed it.
+	request := replica.election.earlyPreVote
+	replica.election.earlyPreVote = nil
+	if request != nil && !replica.isClosed && replica.verification.isVerified &&
+		replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime < 2*liveness.HeartbeatInterval {
+		replica.stepRaft(request)
+	}
 }
 
 // HandlePeerEvent reacts to the failure detector's event about node, which may be this node.
@@ -181,6 +192,16 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 	}
 }
 
+// observeLeaderMessage reports whether Raft may step an append or a heartbeat.
+func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
+	replica.observeLeaderCommit(message.Index)
+	// A leader that can send but not receive would interrupt each election of its successor.
+	if message.Raft.GetTerm() <= replica.hardState.Term && !replica.isLive(message.From) {
+		return false
+	}
+	return message.Raft.GetType() != raftpb.MsgApp || !replica.refusesEntries()
+}
+
 // observeCandidate runs before Raft steps a vote request.
 func (replica *Replica) observeCandidate(message *Message) {
 	replica.processReady()
@@ -191,6 +212,9 @@ func (replica *Replica) observeCandidate(message *Message) {
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
+		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) {
+			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = message.Raft, replica.host.Loop.GetMonotonicTime()
+		}
 		replica.QueryLeader()
 	case replica.isLogUpToDate(message.Raft) && message.Raft.GetTerm() > replica.hardState.Term:
 		// Leave the candidate time to finish.

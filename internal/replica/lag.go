@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "time"
 
 // A follower that is slower than the load delays no write: the majority commits without it. It
 // falls behind until the leader's log is truncated, and then skips ahead by a snapshot, so its lag
@@ -27,15 +23,17 @@ type lagState struct {
 
 func (replica *Replica) isLagging() bool { return replica.lag.lag >= LagThreshold }
 
-// observeLeaderMessage reports whether Raft may step an append or a heartbeat. Entries that wait to
-// be applied cannot be truncated, so a lagging replica takes no more of them into a full log.
-func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
-	if message.Index > replica.lag.leaderCommitIndex {
-		replica.lag.leaderCommitIndex = message.Index
+func (replica *Replica) observeLeaderCommit(index uint64) {
+	if index > replica.lag.leaderCommitIndex {
+		replica.lag.leaderCommitIndex = index
 		replica.requestTick()
 	}
-	return !replica.isLagging() || replica.hardState.Commit <= replica.state.AppliedIndex ||
-		message.Raft.GetType() != raftpb.MsgApp || replica.host.Log.GetBytes() < replica.host.MaxLogBytes
+}
+
+// refusesEntries holds while a lagging replica has a full log. Entries that wait to be applied
+// cannot be truncated.
+func (replica *Replica) refusesEntries() bool {
+	return replica.isLagging() && replica.hardState.Commit > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 
 func (replica *Replica) tickLag(now time.Duration) {

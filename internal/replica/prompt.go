@@ -22,6 +22,8 @@ const (
 	// by slowLatencyMargin.
 	slowLatencyFactor = 1.5
 	slowLatencyMargin = 2 * time.Millisecond
+	// maxPromptLagEntries excludes a neighbor that has returned and is catching up.
+	maxPromptLagEntries = 128
 	// The weights are the numbers of recent samples that the means follow.
 	peerLatencyWeight, overallLatencyWeight = 16, 256
 )
@@ -104,7 +106,8 @@ func (replica *Replica) choosePromptFollowers() {
 	leadership := replica.leadership
 	isSteady := leadership.isReady && !leadership.isUrgent && leadership.urgentIndex < replica.state.AppliedIndex && leadership.transferTarget == 0
 	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
-		return follower.isNeighbor && follower.isVerified && !replica.host.latencies.isSlow(follower.id.GetNode()) && replica.isLive(follower.id)
+		return follower.isNeighbor && follower.isVerified && follower.matchIndex+maxPromptLagEntries >= replica.hardState.Commit &&
+			!replica.host.latencies.isSlow(follower.id.GetNode()) && replica.isLive(follower.id)
 	})
 }
 

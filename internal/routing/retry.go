@@ -28,11 +28,15 @@ type Retry struct {
 }
 
 // SelectNode returns the node for the next attempt: the hinted leader, unless it is unavailable or
-// has just failed under the same route, and otherwise each available voter in turn. It returns
-// zero if route is nil or no voter is available.
+// has just failed under the same route, and otherwise each available voter in turn, but not one that
+// has just given no response if there is another. It returns zero if route is nil or no voter is available.
 func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID) bool) identity.NodeID {
 	leader := identity.NodeID(route.GetLeaderNodeId())
 	hasLeaderFailed := route == retry.route && leader == retry.node && IsRouteFailure(retry.lastFailure)
+	var silentNode identity.NodeID
+	if retry.lastFailure.GetCode() == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		silentNode = retry.node
+	}
 	retry.route, retry.node = route, 0
 	isLeaderAvailable := leader != 0 && isAvailable(leader)
 	if isLeaderAvailable {
@@ -46,8 +50,9 @@ func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID
 		replica := replicas[int(retry.rotation)%len(replicas)]
 		retry.rotation++
 		if replica.IsVoter() && replica.GetNode() != leader && isAvailable(replica.GetNode()) {
-			retry.node = replica.GetNode()
-			break
+			if retry.node = replica.GetNode(); retry.node != silentNode {
+				break
+			}
 		}
 	}
 	return retry.node

@@ -40,6 +40,14 @@ func TestFinalErrorIsNotAppliedOnlyIfEveryAttemptWas(t *testing.T) {
 	}
 }
 
+func TestSelectNodeSkipsTheSilentLeaderOfAnEarlierTerm(t *testing.T) {
+	var retry Retry
+	isAvailable := func(identity.NodeID) bool { return true }
+	require.Equal(t, identity.NodeID(1), retry.SelectNode(newRoute(2, 1, "", "", 1, 5), isAvailable))
+	retry.RecordFailure(newFailure("OUTCOME_UNKNOWN"))
+	require.Equal(t, identity.NodeID(2), retry.SelectNode(newRoute(2, 1, "", "", 0, 6), isAvailable))
+}
+
 func TestSelectNodeAlternatesBetweenAFailingLeaderAndTheVoters(t *testing.T) {
 	route := newRoute(2, 1, "", "", 3, 5)
 	route.Shard.Replicas[3].Role = pb.ReplicaRole_REPLICA_ROLE_LEARNER

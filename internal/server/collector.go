@@ -50,7 +50,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	status := sample.status
 	emitGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
 	emitGauge("can_lead", "0 while the node drains, its disk stalls or its clock is wrong.", convertBool(status.LeadRestriction == ""))
-	emitGauge("disk_stalled", "1 while a log sync has taken longer than 500 ms.",
+	emitGauge("disk_stalled", "1 while a log sync takes over 500 ms, or over 300 ms and twice as long as on most peers.",
 		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
 	emit(prometheus.CounterValue, "corrupt_replicas_total", "Replicas found corrupt, which are rebuilt from their peers.", float64(sample.corruptionCount))
 	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
