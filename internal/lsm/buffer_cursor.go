@@ -1,6 +1,8 @@
 package lsm
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/prefetch"
@@ -30,6 +32,8 @@ type bufferCursor struct {
 	// Subtrees within hiddenInterval that hiddenCutoff covers are omitted.
 	hiddenInterval keyspan.Span
 	hiddenCutoff   hlc.Timestamp
+	// If since is set before open, only the entries above it are read.
+	since hlc.Timestamp
 
 	isReverse, isResuming, isLastBatch bool
 }
@@ -114,6 +118,9 @@ func (cursor *bufferCursor) findRange(current *node, hasStart, hasEnd bool) (low
 func (cursor *bufferCursor) collectRecords(current *node, hasStart, hasEnd bool, bounds nodeBounds) bool {
 	prefetch.LoadValue(current.children)
 	low, high := cursor.findRange(current, hasStart, hasEnd)
+	if current.children == nil && cursor.since != 0 {
+		return cursor.collectChanges(current.records[low:max(low, high)])
+	}
 	if current.children == nil {
 		count := min(high-low, cursor.batchSize-len(cursor.batch))
 		if cursor.isReverse {
@@ -135,7 +142,7 @@ func (cursor *bufferCursor) collectRecords(current *node, hasStart, hasEnd bool,
 			prefetch.LoadValue(current.children[next])
 		}
 		child, childBounds := current.children[position], bounds.narrowToChild(current, position)
-		if cursor.hiddenCutoff != 0 && cursor.isHidden(child, childBounds) {
+		if child.maxTimestamp <= cursor.since || cursor.hiddenCutoff != 0 && cursor.isHidden(child, childBounds) {
 			continue
 		}
 		if !cursor.collectRecords(child, hasStart && position == low, hasEnd && position == high, childBounds) {
@@ -143,6 +150,20 @@ func (cursor *bufferCursor) collectRecords(current *node, hasStart, hasEnd bool,
 		}
 	}
 	return true
+}
+
+// collectChanges adds the records of a leaf that are above since. It returns false if the batch is full.
+func (cursor *bufferCursor) collectChanges(records []recordReference) bool {
+	start := len(cursor.batch)
+	for _, reference := range records {
+		if table.GetRecordTimestamp(cursor.chunks.getRecord(reference)) > cursor.since {
+			cursor.batch = append(cursor.batch, reference)
+		}
+	}
+	if cursor.isReverse {
+		slices.Reverse(cursor.batch[start:])
+	}
+	return len(cursor.batch) < cursor.batchSize
 }
 
 func (cursor *bufferCursor) isHidden(current *node, bounds nodeBounds) bool {

@@ -54,6 +54,8 @@ type mergeInput struct {
 	// timestamp is the highest commit timestamp of the tombstones that apply.
 	timestamp hlc.Timestamp
 	mode      table.Mode
+	// If since is not zero, only the versions above it are read, and tombstones is nil.
+	since hlc.Timestamp
 }
 
 func resizeCursors[T any](cursors []T, count int) []T {
@@ -68,9 +70,10 @@ func openMerger(input *mergeInput) *merger {
 	merger.isReverse = input.mode == table.ModeReverse
 	merger.bufferCursors = resizeCursors(merger.bufferCursors, len(input.buffers))
 	for index, buffer := range input.buffers {
+		merger.bufferCursors[index].since = input.since
 		merger.bufferCursors[index].open(buffer, input.span, input.mode)
 	}
-	merger.hasUniformCutoff, merger.uniformCutoff = true, 0
+	merger.hasUniformCutoff, merger.uniformCutoff = true, input.since
 	merger.tombstones = input.tombstones.NewCursor(input.timestamp)
 	if input.tombstones.GetCount() > 0 {
 		cutoff := merger.tombstones.Seek(input.span.Start)
@@ -84,6 +87,7 @@ func openMerger(input *mergeInput) *merger {
 		isNeeded := input.mode == table.ModeBulk || source.MinTimestamp <= input.timestamp
 		if isNeeded && !tombstone.CoversVersion(merger.uniformCutoff, source.MaxTimestamp) && !input.span.IsEmpty() && source.Span.Overlaps(input.span) {
 			merger.tableCursors[index].Open(source, input.span, input.mode)
+			merger.tableCursors[index].SkipHidden(keyspan.Span{}, input.since)
 		}
 	}
 	if input.mode != table.ModeBulk {

@@ -91,13 +91,10 @@ func (view *View) Get(key []byte, readTimestamp hlc.Timestamp) (value []byte, ti
 // Scan calls visit for each row that span has at readTimestamp, in key order or its reverse,
 // until visit returns false. The key and value are valid only during the call.
 func (view *View) Scan(span keyspan.Span, readTimestamp hlc.Timestamp, reverse bool, visit func(key, value []byte, timestamp hlc.Timestamp) bool) error {
-	input := mergeInput{view.buffers, view.tables, view.tombstones, span.Intersect(view.span), readTimestamp, table.ModeForward}
-	if reverse {
-		input.mode = table.ModeReverse
-	}
+	input := view.makeScanInput(span, readTimestamp, reverse)
 	for {
 		merger := openMerger(&input)
-		key, isInterrupted := merger.visitRows(readTimestamp, visit)
+		key, isInterrupted := merger.visitRows(readTimestamp, false, visit)
 		if err := merger.close(); err != nil || !isInterrupted {
 			return err
 		}
@@ -113,9 +110,18 @@ func (view *View) Scan(span keyspan.Span, readTimestamp hlc.Timestamp, reverse b
 	}
 }
 
+func (view *View) makeScanInput(span keyspan.Span, readTimestamp hlc.Timestamp, reverse bool) mergeInput {
+	input := mergeInput{buffers: view.buffers, tables: view.tables, tombstones: view.tombstones, span: span.Intersect(view.span), timestamp: readTimestamp}
+	if reverse {
+		input.mode = table.ModeReverse
+	}
+	return input
+}
+
 // visitRows visits each row once it has met all versions of its key. It is interrupted at a key with
-// more than maxSteppedVersionCount versions, which it does not visit.
-func (merger *merger) visitRows(readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) (key []byte, isInterrupted bool) {
+// more than maxSteppedVersionCount versions, which it does not visit. If includesDeletes is set, a
+// point delete is visited with a nil value.
+func (merger *merger) visitRows(readTimestamp hlc.Timestamp, includesDeletes bool, visit func(key, value []byte, timestamp hlc.Timestamp) bool) (key []byte, isInterrupted bool) {
 	// timestamp is that of the key's newest version at or below readTimestamp so far, or zero.
 	var timestamp hlc.Timestamp
 	var value []byte
@@ -133,6 +139,9 @@ func (merger *merger) visitRows(readTimestamp hlc.Timestamp, visit func(key, val
 		// Forward, the newest version comes first. In reverse it comes last.
 		if entry.Timestamp <= readTimestamp && (timestamp == 0 || merger.isReverse) {
 			value, timestamp, hasRow = entry.Value, entry.Timestamp, !entry.IsDelete
+			if entry.IsDelete && includesDeletes {
+				value, hasRow = nil, true
+			}
 		}
 	}
 	if hasRow && merger.err == nil {

@@ -34,6 +34,9 @@ const (
 type Machine struct {
 	tree      *lsm.Tree
 	published atomic.Pointer[State]
+	// pageCache is nil unless PageCache.AddMachine has set it, with an ID that no other machine has.
+	pageCache   *PageCache
+	pageCacheID uint64
 
 	// The remaining fields belong to the writer.
 	state   State

@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -61,104 +58,6 @@ func (machine *Machine) Get(key []byte, readTimestamp hlc.Timestamp) (*pb.Respon
 		response.Row = &pb.Row{Key: key, Value: value, Timestamp: uint64(timestamp)}
 	}
 	return &pb.Response{Get: response}, nil
-}
-
-// pageBuilder encodes the rows of one page.
-type pageBuilder struct {
-	encodedRows     []byte
-	rowCount, limit uint32
-	// lastKey aliases encodedRows, and is set once the page is full.
-	lastKey []byte
-	isFull  bool
-	// visitRow is addRow, bound once.
-	visitRow func(key, value []byte, timestamp hlc.Timestamp) bool
-}
-
-var pageBuilders = sync.Pool{New: func() any {
-	builder := new(pageBuilder)
-	builder.visitRow = builder.addRow
-	return builder
-}}
-
-// maxRecycledPageBytes keeps the buffer of a large page from serving many small ones.
-const maxRecycledPageBytes = 64 << 10
-
-// scanResponses holds recycled responses. Without it, pages are half of a node's allocated bytes.
-var scanResponses = sync.Pool{New: func() any {
-	return &pb.Response{Scan: &pb.ScanPage{}}
-}}
-
-// The protobuf tags of ScanResponse.rows and of the fields of Row.
-const (
-	tagRow       = 1<<3 | byte(protowire.BytesType)
-	tagKey       = 1<<3 | byte(protowire.BytesType)
-	tagValue     = 2<<3 | byte(protowire.BytesType)
-	tagTimestamp = 3<<3 | byte(protowire.Fixed64Type)
-)
-
-func (builder *pageBuilder) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
-	rowBytes := 3 + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value)) + 8
-	rows := binary.AppendUvarint(append(builder.encodedRows, tagRow), uint64(rowBytes))
-	rows = append(binary.AppendUvarint(append(rows, tagKey), uint64(len(key))), key...)
-	keyEnd := len(rows)
-	rows = append(binary.AppendUvarint(append(rows, tagValue), uint64(len(value))), value...)
-	builder.encodedRows = binary.LittleEndian.AppendUint64(append(rows, tagTimestamp), uint64(timestamp))
-	if builder.rowCount++; builder.rowCount == builder.limit || len(builder.encodedRows) >= pb.MaxPageBytes {
-		builder.isFull, builder.lastKey = true, builder.encodedRows[keyEnd-len(key):keyEnd]
-	}
-	return !builder.isFull
-}
-
-// getRemainingSpan returns the part of span after a full page, or nil if there is none.
-func (builder *pageBuilder) getRemainingSpan(span keyspan.Span, reverse bool) *pb.Span {
-	switch {
-	case !builder.isFull, reverse && len(builder.lastKey) == 0:
-		return nil
-	case reverse:
-		span.End = bytes.Clone(builder.lastKey)
-	default:
-		span.Start = keyspan.GetSuccessor(builder.lastKey)
-	}
-	if span.IsEmpty() {
-		return nil
-	}
-	return pb.NewSpan(span)
-}
-
-// Scan reads one page of a span within the shard at readTimestamp. It reports failures as Get does.
-func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestamp) (*pb.Response, error) {
-	span := request.Span.GetKeySpan()
-	view, failure := machine.acquireView(span, readTimestamp)
-	if failure != nil {
-		return &pb.Response{Error: failure}, nil
-	}
-	defer view.Release()
-	builder := pageBuilders.Get().(*pageBuilder)
-	defer pageBuilders.Put(builder)
-	*builder = pageBuilder{encodedRows: builder.encodedRows[:0], limit: request.Limit, visitRow: builder.visitRow}
-	if builder.limit == 0 {
-		builder.limit = pb.DefaultPageRows
-	}
-	if err := view.Scan(span, readTimestamp, request.Reverse, builder.visitRow); err != nil {
-		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
-	}
-	response := scanResponses.Get().(*pb.Response)
-	page := response.Scan
-	page.RowCount, page.ReadTimestamp, page.RemainingSpan = builder.rowCount, uint64(readTimestamp), builder.getRemainingSpan(span, request.Reverse)
-	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxRecycledPageBytes {
-		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
-	} else {
-		page.EncodedRows = bytes.Clone(builder.encodedRows)
-	}
-	return response, nil
-}
-
-// RecycleResponse lets a later Scan reuse the memory of response. The caller must hold the only
-// reference to it. A response without a page is ignored.
-func RecycleResponse(response *pb.Response) {
-	if page := response.Scan; page != nil && cap(page.EncodedRows) <= maxRecycledPageBytes {
-		scanResponses.Put(response)
-	}
 }
 
 // VisitRows calls visit for the rows of span at readTimestamp, in key order, until it returns false.

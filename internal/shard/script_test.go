@@ -208,6 +208,9 @@ func formatRow(row *pb.Row) string { return fmt.Sprintf("%s=%s@%d", row.Key, row
 
 // readEveryWay requires that scans in both directions, single-row pages, gets and the digest agree.
 func (script *script) readEveryWay(machine *Machine, span keyspan.Span, readTimestamp hlc.Timestamp) string {
+	if machine.pageCache == nil {
+		NewPageCache(1 << 20).AddMachine(machine)
+	}
 	expected, failure := scanPages(script.t, machine, &pb.ScanRequest{Span: pb.NewSpan(span)}, readTimestamp)
 	if failure != nil {
 		return formatError(failure)

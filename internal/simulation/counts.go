@@ -48,6 +48,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"replica: leadership transfers":             store.Replicas.LeaderTransfers,
 		"replica: rejoins":                          store.Replicas.Rejoins,
 		"replica: outdated despite its witness":     store.Replicas.OutdatedCopies,
+		"shard: scans served from a cached page":    store.PageCache.HitCount,
 		"replica: verified by the witness":          store.Replicas.WitnessVerifications,
 		"replica: lost entries detected":            store.Replicas.TermRequests,
 		"replica: membership changes":               store.Replicas.MembershipChanges,

@@ -232,8 +232,13 @@ func (cluster *cluster) drawRead() *pb.Request {
 	if cluster.random.IntN(2) == 0 {
 		return &pb.Request{Get: &pb.GetRequest{Key: cluster.drawKey(), ReadTimestamp: timestamp, ReplicaNodeId: replica}}
 	}
+	span := cluster.drawSpan()
+	// A span that repeats is served from the page cache.
+	if cluster.random.IntN(3) == 0 {
+		span = &pb.Span{Start: makeKey(0), End: makeKey(max(cluster.keyCount/cluster.shardCount, 1))}
+	}
 	return &pb.Request{Scan: &pb.ScanRequest{
-		Span: cluster.drawSpan(), ReadTimestamp: timestamp, ReplicaNodeId: replica,
+		Span: span, ReadTimestamp: timestamp, ReplicaNodeId: replica,
 		Limit: drawElement[uint32](cluster.random, 0, 0, 3), Reverse: cluster.random.IntN(2) == 0,
 	}}
 }

@@ -59,6 +59,7 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 		keyCount:       drawElement(random, 6, 16, 40),
 		budgets: store.Budgets{
 			BlockCacheBytes:        drawElement[int64](random, 1<<10, 1<<20),
+			PageCacheBytes:         drawElement[int64](random, 8<<10, 4<<20),
 			WriteBufferBytes:       drawElement[int64](random, 16<<10, 64<<10, 64<<20),
 			EntryCacheBytes:        drawElement[int64](random, 1, 1<<20),
 			ProposalBytes:          drawElement[int64](random, 1<<10, 1<<20, 1<<20),

@@ -2,7 +2,7 @@ package store
 
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
-	BlockCacheBytes int64
+	BlockCacheBytes, PageCacheBytes int64
 	// WriteBufferBytes bounds the write buffers, including those being flushed.
 	WriteBufferBytes int64
 	EntryCacheBytes  int64
@@ -23,7 +23,8 @@ type Budgets struct {
 func DivideMemory(memoryBytes int64) Budgets {
 	writeBufferBytes := min(memoryBytes/4, 1<<30)
 	return Budgets{
-		BlockCacheBytes:        memoryBytes*9/20 - writeBufferBytes,
+		BlockCacheBytes:        memoryBytes*2/5 - writeBufferBytes,
+		PageCacheBytes:         memoryBytes / 20,
 		WriteBufferBytes:       writeBufferBytes,
 		EntryCacheBytes:        min(memoryBytes/16, 256<<20),
 		ProposalBytes:          min(memoryBytes/32, 32<<20),

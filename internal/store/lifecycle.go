@@ -24,6 +24,7 @@ const (
 
 // openReplica reserves the machine's span and opens its replica, which is not yet started.
 func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
+	store.pageCache.AddMachine(machine)
 	opened, err := replica.Open(store.host, machine)
 	if err != nil {
 		return nil, err

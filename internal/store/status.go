@@ -5,6 +5,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // ReplicaInfo describes a running replica.
@@ -18,9 +19,10 @@ type ReplicaInfo struct {
 
 // Stats describes the store. Counters start with the process.
 type Stats struct {
-	Replicas replica.Stats
-	Log      raftlog.Stats
-	Engine   lsm.EngineStats
+	Replicas  replica.Stats
+	Log       raftlog.Stats
+	Engine    lsm.EngineStats
+	PageCache shard.PageCacheStats
 
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
 
@@ -51,6 +53,7 @@ func (store *Store) ListCorruptShards() (ids []identity.ShardID) {
 func (store *Store) GetStats() Stats {
 	stats := store.stats
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
+	stats.PageCache = store.pageCache.GetStats()
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
 	return stats
 }

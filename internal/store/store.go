@@ -64,11 +64,12 @@ type Options struct {
 
 // Store is the set of replicas on one node.
 type Store struct {
-	options Options
-	log     *raftlog.Log
-	engine  *lsm.Engine
-	host    *replica.Host
-	stats   Stats
+	options   Options
+	log       *raftlog.Log
+	engine    *lsm.Engine
+	host      *replica.Host
+	pageCache *shard.PageCache
+	stats     Stats
 
 	shardsByID map[identity.ShardID]*localShard
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
@@ -133,6 +134,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
 	}
+	store.pageCache = shard.NewPageCache(options.Budgets.PageCacheBytes)
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},

@@ -44,7 +44,12 @@ func (index *Index) NewCursor(readTimestamp hlc.Timestamp) (cursor Cursor) {
 // IsHidden reports whether the rule hides the version of key with the given timestamp. It does not
 // move the cursor if the version is newer than every cutoff.
 func (cursor *Cursor) IsHidden(key []byte, version hlc.Timestamp) bool {
-	return CoversVersion(cursor.maxCutoff, version) && CoversVersion(cursor.Seek(key), version)
+	return cursor.MayHide(version) && CoversVersion(cursor.Seek(key), version)
+}
+
+// MayHide is false if no key's version with the given timestamp is hidden.
+func (cursor *Cursor) MayHide(version hlc.Timestamp) bool {
+	return CoversVersion(cursor.maxCutoff, version)
 }
 
 // Seek returns the highest cutoff over key, or zero. It does not retain key.

@@ -1,0 +1,173 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// The protobuf tags of ScanResponse.rows and of the fields of Row.
+const (
+	tagRow       = 1<<3 | byte(protowire.BytesType)
+	tagKey       = 1<<3 | byte(protowire.BytesType)
+	tagValue     = 2<<3 | byte(protowire.BytesType)
+	tagTimestamp = 3<<3 | byte(protowire.Fixed64Type)
+)
+
+// maxSmallPageBytes is the size of the largest page that is recycled or cached.
+const maxSmallPageBytes = 64 << 10
+
+// pageBuilder encodes the rows of one page.
+type pageBuilder struct {
+	encodedRows []byte
+	// rowStarts has the offset of each row.
+	rowStarts       []int32
+	limit           int
+	oldestTimestamp hlc.Timestamp
+	// deletedRows lists the rows, in a list of changes, that stand for a point delete.
+	deletedRows []int
+	// visitRow is addRow, bound once.
+	visitRow func(key, value []byte, timestamp hlc.Timestamp) bool
+}
+
+var pageBuilders = sync.Pool{New: func() any {
+	builder := new(pageBuilder)
+	builder.visitRow = builder.addRow
+	return builder
+}}
+
+// acquirePageBuilder returns an empty builder. Return it to pageBuilders.
+func acquirePageBuilder(limit int, readTimestamp hlc.Timestamp) *pageBuilder {
+	builder := pageBuilders.Get().(*pageBuilder)
+	builder.encodedRows, builder.rowStarts, builder.deletedRows = builder.encodedRows[:0], builder.rowStarts[:0], builder.deletedRows[:0]
+	builder.limit, builder.oldestTimestamp = limit, readTimestamp
+	return builder
+}
+
+func (builder *pageBuilder) isFull() bool {
+	return len(builder.rowStarts) == builder.limit || len(builder.encodedRows) >= pb.MaxPageBytes
+}
+
+// addRow returns false once the page is full.
+func (builder *pageBuilder) addRow(key, value []byte, timestamp hlc.Timestamp) bool {
+	if value == nil {
+		builder.deletedRows = append(builder.deletedRows, len(builder.rowStarts))
+	}
+	builder.rowStarts, builder.oldestTimestamp = append(builder.rowStarts, int32(len(builder.encodedRows))), min(builder.oldestTimestamp, timestamp)
+	rowBytes := 3 + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value)) + 8
+	rows := binary.AppendUvarint(append(builder.encodedRows, tagRow), uint64(rowBytes))
+	rows = append(binary.AppendUvarint(append(rows, tagKey), uint64(len(key))), key...)
+	rows = append(binary.AppendUvarint(append(rows, tagValue), uint64(len(value))), value...)
+	builder.encodedRows = binary.LittleEndian.AppendUint64(append(rows, tagTimestamp), uint64(timestamp))
+	return !builder.isFull()
+}
+
+func (builder *pageBuilder) addEncodedRow(row []byte) {
+	builder.rowStarts = append(builder.rowStarts, int32(len(builder.encodedRows)))
+	builder.oldestTimestamp = min(builder.oldestTimestamp, hlc.Timestamp(binary.LittleEndian.Uint64(row[len(row)-8:])))
+	builder.encodedRows = append(builder.encodedRows, row...)
+}
+
+// getRow returns the encoding of the row at index.
+func (builder *pageBuilder) getRow(index int) []byte {
+	if index+1 < len(builder.rowStarts) {
+		return builder.encodedRows[builder.rowStarts[index]:builder.rowStarts[index+1]]
+	}
+	return builder.encodedRows[builder.rowStarts[index]:]
+}
+
+// getRowKey returns the key of the encoded row at the start of rows.
+func getRowKey(rows []byte) []byte {
+	_, lengthBytes := binary.Uvarint(rows[1:])
+	key, _ := protowire.ConsumeBytes(rows[1+lengthBytes+1:])
+	return key[:len(key):len(key)]
+}
+
+// divideSpan returns the part of span that a scan has covered when it reaches lastKey, and the part
+// that follows, if any. Both may alias lastKey.
+func divideSpan(span keyspan.Span, lastKey []byte, reverse bool) (covered, remaining keyspan.Span, hasRemaining bool) {
+	covered, remaining = span, span
+	if reverse {
+		covered.Start, remaining.End = lastKey, lastKey
+	} else {
+		covered.End = keyspan.GetSuccessor(lastKey)
+		remaining.Start = covered.End
+	}
+	return covered, remaining, !remaining.IsEmpty() && (!reverse || len(lastKey) > 0)
+}
+
+// makeRemainingSpan returns the part of the request's span after a full page, or nil if there is none.
+func makeRemainingSpan(request *pb.ScanRequest, lastKey []byte) *pb.Span {
+	if _, remaining, hasRemaining := divideSpan(request.Span.GetKeySpan(), lastKey, request.Reverse); hasRemaining {
+		return pb.NewSpan(remaining)
+	}
+	return nil
+}
+
+// scanResponses holds recycled responses. Without it, pages are half of a node's allocated bytes.
+var scanResponses = sync.Pool{New: func() any {
+	return &pb.Response{Scan: &pb.ScanPage{}}
+}}
+
+// makeResponse may exchange the builder's buffer for a recycled one.
+func (builder *pageBuilder) makeResponse(request *pb.ScanRequest, readTimestamp hlc.Timestamp) *pb.Response {
+	response := scanResponses.Get().(*pb.Response)
+	page := response.Scan
+	page.RowCount, page.ReadTimestamp, page.RemainingSpan = uint32(len(builder.rowStarts)), uint64(readTimestamp), nil
+	if builder.isFull() {
+		page.RemainingSpan = makeRemainingSpan(request, bytes.Clone(getRowKey(builder.getRow(len(builder.rowStarts)-1))))
+	}
+	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxSmallPageBytes {
+		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
+	} else {
+		page.EncodedRows = bytes.Clone(builder.encodedRows)
+	}
+	return response
+}
+
+// RecycleResponse lets a later Scan reuse the memory of response. The caller must hold the only
+// reference to it. It ignores a response without a page, and rows without spare capacity, which may
+// belong to a PageCache.
+func RecycleResponse(response *pb.Response) {
+	if rows := response.Scan.GetEncodedRows(); len(rows) < cap(rows) && cap(rows) <= maxSmallPageBytes {
+		scanResponses.Put(response)
+	}
+}
+
+func getRowLimit(request *pb.ScanRequest) int { return int(cmp.Or(request.Limit, pb.DefaultPageRows)) }
+
+// Scan reads one page of a span within the shard at readTimestamp. It reports failures as Get does.
+// The rows of the response must not be modified.
+func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestamp) (*pb.Response, error) {
+	return machine.scanPage(request, readTimestamp, machine.pageCache)
+}
+
+func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Timestamp, cache *PageCache) (response *pb.Response, err error) {
+	span := request.Span.GetKeySpan()
+	view, failure := machine.acquireView(span, readTimestamp)
+	if failure != nil {
+		return &pb.Response{Error: failure}, nil
+	}
+	defer view.Release()
+	if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
+		response, err = page.serveRequest(view, request, readTimestamp)
+		cache.unlockPage(page)
+	} else {
+		builder := acquirePageBuilder(getRowLimit(request), readTimestamp)
+		defer pageBuilders.Put(builder)
+		err = view.Scan(span, readTimestamp, request.Reverse, builder.visitRow)
+		response = builder.makeResponse(request, readTimestamp)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
+	}
+	return response, nil
+}
