@@ -33,6 +33,8 @@ var (
 	tableMiB   = flag.Int("table-mib", 128, "size of a table")
 	averageMiB = flag.Int("average-mib", 50, "table MiB that each node writes per second on average")
 	burstMiB   = flag.Int("burst-mib", 400, "table MiB per second that a writer can produce")
+	stepMiB    = flag.Int("step-mib", 2, "size of a truncation step")
+	stepPause  = flag.Duration("step-pause", 5*time.Millisecond, "pause after a truncation step")
 	content    = make([]byte, chunkBytes)
 )
 
@@ -91,8 +93,8 @@ func writeTables(prefix string, options []string, deadline time.Time) {
 			path = prefix + "-reused"
 		}
 		writeTable(path, options)
-		for size := int64(*tableMiB << 20); size > 0 && slices.Contains(options, "truncate"); time.Sleep(5 * time.Millisecond) {
-			size -= 2 << 20
+		for size := int64(*tableMiB << 20); size > 0 && slices.Contains(options, "truncate"); time.Sleep(*stepPause) {
+			size -= int64(*stepMiB << 20)
 			requireNoError(os.Truncate(path, max(size, 0)))
 		}
 		if slices.Contains(options, "unlink") {

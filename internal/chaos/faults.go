@@ -135,17 +135,17 @@ func (clock skewedClock) GetWallTime() time.Time {
 }
 
 type holdingExecutor struct {
-	inner  env.Executor
+	env.Executor
 	faults *Faults
 }
 
 func (executor holdingExecutor) Submit(class env.TaskClass, task func()) {
 	if class != env.TaskApply || !executor.faults.HoldsApply.Load() {
-		executor.inner.Submit(class, task)
+		executor.Executor.Submit(class, task)
 		return
 	}
 	go func() {
 		waitWhileSet(&executor.faults.HoldsApply)
-		executor.inner.Submit(class, task)
+		executor.Executor.Submit(class, task)
 	}()
 }

@@ -65,6 +65,9 @@ const (
 type Executor interface {
 	// Submit never blocks, and is safe for concurrent use. Callers bound their own task counts.
 	Submit(class TaskClass, task func())
+	// PauseTask blocks the calling task for up to duration, to spread its work. Nothing may depend on
+	// it: it returns at once in the simulation, and while the node stops.
+	PauseTask(duration time.Duration)
 }
 
 // FS is a node's file system. It is safe for concurrent use. A created, renamed or removed name
@@ -74,6 +77,7 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
+	// Remove removes a file that is not open.
 	Remove(path string) error
 	Rename(oldPath, newPath string) error
 	// List returns the sorted names in directory.
@@ -89,13 +93,16 @@ type DiskUsage struct {
 	TotalBytes, AvailableBytes uint64
 }
 
-// File is an open file. It stays readable after its name is removed.
+// File is an open file.
 type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
 	// Sync makes the file's contents and size durable. After an error they are unknown.
 	Sync() error
+	// StartWriteback waits for the previous writeback, and starts one of the unwritten data, so
+	// that a later sync of any file has little to wait for. It makes nothing durable.
+	StartWriteback() error
 	Truncate(size int64) error
 	GetSize() (int64, error)
 }

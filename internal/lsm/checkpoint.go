@@ -26,6 +26,7 @@ type Checkpoint struct {
 // the writer has applied: a threshold above it is lowered, because later writes may be below that.
 func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp hlc.Timestamp) *Checkpoint {
 	checkpoint := &Checkpoint{tree: tree, metadata: metadata}
+	tree.isFlushUrgent.Store(false)
 	tree.tombstoneMutex.Lock()
 	defer tree.tombstoneMutex.Unlock()
 	checkpoint.added = slices.Clip(tree.unpublished)
@@ -65,10 +66,19 @@ func (checkpoint *Checkpoint) Publish() error {
 	return nil
 }
 
+// ExpediteCheckpoint ends the pacing of the checkpoint in flight, for which something waits.
+func (tree *Tree) ExpediteCheckpoint() { tree.isFlushUrgent.Store(true) }
+
+func (tree *Tree) paceFlush(byteCount int) {
+	if pace := tree.engine.options.PaceFlush; pace != nil && !tree.isFlushUrgent.Load() {
+		pace(byteCount)
+	}
+}
+
 // flushBuffers writes the checkpoint's entries in span. The caller releases the builder.
 func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*tableBuilder, []liveTable, error) {
 	engine := checkpoint.tree.engine
-	builder := &tableBuilder{engine: engine, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold}
+	builder := &tableBuilder{engine: engine, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold, pace: checkpoint.tree.paceFlush}
 	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
 	flushed, err := builder.buildTable(openGarbageFilter(input, base.tables), checkpoint.tree.isClosed.Load)
 	for _, live := range flushed {

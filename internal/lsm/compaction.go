@@ -13,7 +13,7 @@ const (
 	// fanIn is the number of tables of one size that are merged into one.
 	fanIn = 4
 	// Tables are rewritten for space once this fraction of their bytes is garbage.
-	maxGarbageFraction = 0.3
+	maxGarbageFraction, maxToleratedGarbageFraction = 0.3, 0.5
 
 	// A table lives for about as long as its entries took to arrive. From this duration on, its size
 	// matters more than the CPU time to compress it.
@@ -27,6 +27,8 @@ const (
 type PlanOptions struct {
 	// EraseThrough is the value that Tree.GetErasedThrough should reach.
 	EraseThrough hlc.Timestamp
+	// ToleratesGarbage trades space for less rewriting.
+	ToleratesGarbage bool
 }
 
 // Compaction is a plan to merge some of a tree's tables. It pins nothing, and may be discarded.
@@ -73,7 +75,8 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	if current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold) {
 		return oldTables, erasurePriority
 	}
-	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxGarbageFraction {
+	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxToleratedGarbageFraction ||
+		fraction >= maxGarbageFraction && !options.ToleratesGarbage {
 		return oldTables, fanIn * fraction / maxGarbageFraction
 	}
 	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.
@@ -118,7 +121,7 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	base := view.version // Keeping the view would keep its write buffers.
 	defer base.releaseVersion()
-	builder := &tableBuilder{engine: engine, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough()}
+	builder := &tableBuilder{engine: engine, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(), pace: engine.options.PaceCompaction}
 	defer builder.releaseTable()
 	input := mergeInput{tombstones: base.published, span: base.span, timestamp: base.gcThreshold}
 	var others []liveTable

@@ -44,6 +44,8 @@ type Options struct {
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
 	MaxOpenFiles int
 	Logger       *slog.Logger
+	// PaceFlush and PaceCompaction run after each large write of such a task, and may block.
+	PaceFlush, PaceCompaction func(byteCount int)
 }
 
 // Engine owns the trees of one node. It is safe for concurrent use, but the calls that create,

@@ -146,6 +146,8 @@ type tableBuilder struct {
 	erasedThrough hlc.Timestamp
 	// isLongLived is set if the table is unlikely to be rewritten soon.
 	isLongLived bool
+	// pace may be nil.
+	pace func(byteCount int)
 
 	file   *tableFile
 	writer *table.Writer
@@ -161,6 +163,7 @@ func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, compression); err != nil {
 			return err
 		}
+		builder.writer.AfterWrite = builder.pace
 	}
 	return builder.writer.Add(entry)
 }

@@ -29,7 +29,7 @@ func (tree *Tree) Split(specs []TreeSpec, gcThreshold, highestTimestamp hlc.Time
 		return nil, err
 	}
 	checkpoint := tree.BeginCheckpoint(nil, gcThreshold, highestTimestamp)
-	defer engine.tryRemoveObsoleteFiles()
+	tree.ExpediteCheckpoint()
 	tree.commitMutex.Lock()
 	defer tree.commitMutex.Unlock()
 	view := tree.AcquireView()

@@ -37,8 +37,8 @@ type Tree struct {
 	// bufferBytes is the tree's share of Engine.bufferBytes.
 	bufferBytes int64
 
-	isClosed, isCompacting, isMergingTombstones atomic.Bool
-	splitCount                                  atomic.Int64
+	isClosed, isCompacting, isMergingTombstones, isFlushUrgent atomic.Bool
+	splitCount                                                 atomic.Int64
 }
 
 // addTree takes over the reference to current.

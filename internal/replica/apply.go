@@ -127,6 +127,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 		if indexes[0] > queue[0].GetIndex() {
 			count = min(count, int(indexes[0]-queue[0].GetIndex()))
 		} else if count = 1; replica.checkpoint.isRunning {
+			replica.machine.GetTree().ExpediteCheckpoint()
 			return applyJob{}
 		}
 	}

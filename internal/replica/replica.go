@@ -137,6 +137,7 @@ func (replica *Replica) Close(onStopped func()) {
 	replica.releaseReads()
 	replica.cancelCampaign()
 	replica.watchPeers(replica.state.Descriptor, nil)
+	replica.machine.GetTree().ExpediteCheckpoint()
 	replica.onStopped = onStopped
 	replica.taskCount++
 	replica.host.Log.Sync(replica.finishTask)

@@ -121,7 +121,7 @@ func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	options := store.options
 	engineOptions := lsm.Options{
 		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"),
-		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger,
+		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {
 		return recovered, err

@@ -2,14 +2,11 @@ package store
 
 import (
 	"cmp"
-	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/lsm"
 )
 
 const (
@@ -25,7 +22,7 @@ const (
 type maintenanceState struct {
 	nextSweepTime, nextRotationTime time.Duration
 	sweepCount                      uint64
-	compactionCount                 int
+	compactions                     compactionState
 	isReclaiming                    bool
 	isDiskFull                      bool
 	diskUsage                       env.DiskUsage
@@ -68,6 +65,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 			local.replica.QueryLeader()
 		}
 	}
+	store.measureGarbage()
 	store.requestRepairs()
 	store.startSnapshots()
 }
@@ -151,44 +149,4 @@ func (store *Store) truncateLog() {
 			pinning.GetLogGroup().Truncate(pin.LastIndex)
 		}
 	}
-}
-
-// startCompactions runs the most urgent compactions, up to the budget.
-func (store *Store) startCompactions() {
-	physicalTime := store.options.Clock.GetPhysicalTime()
-	for store.maintenance.compactionCount < store.options.Budgets.CompactionCount {
-		var best *lsm.Compaction
-		var bestShard *localShard
-		for local := range store.listReplicas() {
-			if !local.needsCompaction || local.isCompacting {
-				continue
-			}
-			plan := local.replica.GetMachine().GetTree().PlanCompaction(lsm.PlanOptions{EraseThrough: store.getShardErasureTarget(local.id, physicalTime)})
-			if local.needsCompaction = plan != nil; plan != nil && (best == nil || plan.Priority > best.Priority) {
-				best, bestShard = plan, local
-			}
-		}
-		if best == nil {
-			return
-		}
-		store.runCompaction(bestShard, best)
-	}
-}
-
-func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction) {
-	compacted := local.replica
-	local.isCompacting = true
-	store.maintenance.compactionCount++
-	store.runTask(env.TaskBackground, compaction.Run, func(err error) {
-		store.maintenance.compactionCount--
-		switch {
-		case errors.Is(err, syscall.ENOSPC):
-			store.options.Loop.Schedule(sweepInterval, func() { local.isCompacting = false })
-			return
-		case err != nil:
-			store.handleStorageError(compacted, err)
-		}
-		local.isCompacting = false
-		store.startCompactions()
-	})
 }

@@ -16,8 +16,6 @@ const (
 	minIndexRecordCount = 16
 
 	writeBufferBytes = 512 << 10
-	// syncIntervalBytes bounds the data that one sync writes, which log syncs may queue behind.
-	syncIntervalBytes = 16 << 20
 )
 
 // blockBuilder collects the records of one level's next block.
@@ -62,8 +60,11 @@ type Writer struct {
 	height      int
 	compression Compression
 
-	writtenBytes, syncedBytes int64
-	err                       error
+	// AfterWrite, if set, runs after each large write to the file, and may block.
+	AfterWrite func(byteCount int)
+
+	writtenBytes int64
+	err          error
 }
 
 // CreateTable starts a table. The caller ends it with Finish or Abort.
@@ -123,8 +124,10 @@ func (writer *Writer) writePending() {
 	}
 	if writer.err == nil {
 		_, err := writer.file.WriteAt(writer.pending[:count], writer.writtenBytes)
-		if err == nil && writer.writtenBytes-writer.syncedBytes >= syncIntervalBytes {
-			writer.syncedBytes, err = writer.writtenBytes, writer.file.Sync()
+		if err == nil && count >= writeBufferBytes {
+			if err = writer.file.StartWriteback(); writer.AfterWrite != nil {
+				writer.AfterWrite(count)
+			}
 		}
 		writer.recordError(err)
 	}

@@ -170,3 +170,6 @@ func (handle *file) Close() error {
 	handle.isClosed = true
 	return nil
 }
+
+// StartWriteback does nothing: Crash already keeps any part of the unsynced data.
+func (*file) StartWriteback() error { return nil }

@@ -11,9 +11,11 @@ import (
 
 // Executor is the production env.Executor: one pool of goroutines for each task class.
 type Executor struct {
-	pools   [env.TaskClassCount]pool
-	workers sync.WaitGroup
-	// busyTime is the wall time that finished tasks have taken, in nanoseconds.
+	pools    [env.TaskClassCount]pool
+	workers  sync.WaitGroup
+	isClosed atomic.Bool
+	// busyTime is the wall time that finished tasks have taken, in nanoseconds. It omits flushes and
+	// background tasks, which run for seconds and mostly pause.
 	busyTime atomic.Int64
 }
 
@@ -39,7 +41,7 @@ func NewExecutor() *Executor {
 		pool := &executor.pools[class]
 		pool.hasTask.L = &pool.mutex
 		for range workerCount {
-			executor.workers.Go(func() { executor.runWorker(pool) })
+			executor.workers.Go(func() { executor.runWorker(pool, env.TaskClass(class) < env.TaskFlush) })
 		}
 	}
 	return executor
@@ -54,8 +56,16 @@ func (executor *Executor) Submit(class env.TaskClass, task func()) {
 	pool.hasTask.Signal()
 }
 
+// PauseTask implements env.Executor.
+func (executor *Executor) PauseTask(duration time.Duration) {
+	if !executor.isClosed.Load() {
+		time.Sleep(duration)
+	}
+}
+
 // Close discards the queued tasks and waits for the running ones.
 func (executor *Executor) Close() {
+	executor.isClosed.Store(true)
 	for class := range executor.pools {
 		pool := &executor.pools[class]
 		pool.mutex.Lock()
@@ -66,11 +76,13 @@ func (executor *Executor) Close() {
 	executor.workers.Wait()
 }
 
-func (executor *Executor) runWorker(pool *pool) {
+func (executor *Executor) runWorker(pool *pool, isCounted bool) {
 	for task := pool.waitForTask(); task != nil; task = pool.waitForTask() {
 		startTime := time.Now()
 		task()
-		executor.busyTime.Add(int64(time.Since(startTime)))
+		if isCounted {
+			executor.busyTime.Add(int64(time.Since(startTime)))
+		}
 	}
 }
 

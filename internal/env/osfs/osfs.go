@@ -29,7 +29,27 @@ func (fileSystem) Create(path string) (env.File, error) {
 
 func (fileSystem) Open(path string) (env.File, error) { return openFile(path, os.O_RDWR) }
 
-func (fileSystem) Remove(path string) error { return os.Remove(path) }
+// Remove frees the file's blocks in steps. Discarding those of a large file at once blocks the
+// disk, and with it the log's syncs, for tens of milliseconds.
+func (fileSystem) Remove(path string) error {
+	const stepBytes = 2 << 20
+	handle, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return os.Remove(path)
+	}
+	defer func() { _ = handle.Close() }()
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	// A hard link, as a backup makes, keeps the contents. After an error, closing frees the rest.
+	var status unix.Stat_t
+	if unix.Fstat(int(handle.Fd()), &status) == nil && status.Nlink == 0 {
+		for size := status.Size / stepBytes * stepBytes; size > 0 && err == nil; size -= stepBytes {
+			err = handle.Truncate(size)
+		}
+	}
+	return nil
+}
 
 func (fileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
 

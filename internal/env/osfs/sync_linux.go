@@ -20,3 +20,13 @@ func (handle file) Sync() error {
 		}
 	}
 }
+
+// StartWriteback implements env.File.
+func (handle file) StartWriteback() error {
+	err := unix.SyncFileRange(int(handle.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	// It is only a hint, which some file systems lack. A failed write is reported only once, so it counts.
+	if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) {
+		return &fs.PathError{Op: "sync_file_range", Path: handle.Name(), Err: err}
+	}
+	return nil
+}

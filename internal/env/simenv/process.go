@@ -201,3 +201,6 @@ func (process *Process) runCycle() {
 		process.requestCycle(deadline)
 	}
 }
+
+// PauseTask implements env.Executor. A task takes no virtual time while it runs.
+func (*Process) PauseTask(time.Duration) {}

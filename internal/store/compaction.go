@@ -1,0 +1,141 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// Tables are written no faster than their backlog requires, because a log sync waits for whatever
+// the disk is writing, and the replicas of a shard tend to write at the same time.
+// See journal/table-writes-and-log-syncs.md.
+const (
+	minTableBytesPerSecond = 32 << 20
+	// maxCompactionDelay is the time in which the compactions that are due would end at their rate.
+	maxCompactionDelay = 10 * time.Second
+	// Below maxNodeGarbageFraction of garbage in all tables, a shard keeps more before it is rewritten.
+	maxNodeGarbageFraction = 0.25
+)
+
+// pacer spaces the writes of several tasks. It is safe for concurrent use.
+type pacer struct {
+	mutex sync.Mutex
+	// endTime is when the writes so far are paid for.
+	endTime time.Duration
+}
+
+// reserveTime returns how long a task must pause after a write that takes cost at the permitted rate.
+func (pacer *pacer) reserveTime(now, cost time.Duration) time.Duration {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	// The upper bound lets a higher rate take effect at once.
+	pacer.endTime = min(max(pacer.endTime+cost, now), now+cost*maxCheckpointCount)
+	return pacer.endTime - now
+}
+
+type compactionState struct {
+	runningCount int
+	runningBytes int64
+	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
+	isSpaceNeeded bool
+	// backlogBytes is the input of the running and the waiting compactions.
+	backlogBytes                atomic.Int64
+	flushPacer, compactionPacer pacer
+}
+
+func (store *Store) pauseTask(pacer *pacer, costSeconds float64) {
+	if pause := pacer.reserveTime(store.options.Loop.GetMonotonicTime(), time.Duration(costSeconds*float64(time.Second))); pause > 0 {
+		store.options.Executor.PauseTask(pause)
+	}
+}
+
+// paceFlush runs in a checkpoint's task. Its pauses shrink to nothing as the write buffers grow from
+// the flush threshold to their budget.
+func (store *Store) paceFlush(byteCount int) {
+	budget := float64(store.options.Budgets.WriteBufferBytes)
+	headroom := min(max(4*(1-float64(store.engine.GetBufferBytes())/budget), 0), 1)
+	store.pauseTask(&store.maintenance.compactions.flushPacer, headroom*float64(byteCount)/max(budget/16, minTableBytesPerSecond))
+}
+
+// paceCompaction runs in a compaction's task.
+func (store *Store) paceCompaction(byteCount int) {
+	state := &store.maintenance.compactions
+	rate := float64(state.backlogBytes.Load()) / min(store.getErasureSlack()/3, maxCompactionDelay).Seconds()
+	store.pauseTask(&state.compactionPacer, float64(byteCount)/max(rate, minTableBytesPerSecond))
+}
+
+// measureGarbage decides whether the shards that are not being compacted hold too much garbage.
+func (store *Store) measureGarbage() {
+	var tableBytes, garbageBytes int64
+	for local := range store.listReplicas() {
+		stats := local.replica.GetMachine().GetTree().GetStats()
+		if tableBytes += stats.TableBytes; !local.isCompacting {
+			garbageBytes += stats.GarbageBytes
+		}
+	}
+	state := &store.maintenance.compactions
+	wasSpaceNeeded := state.isSpaceNeeded
+	state.isSpaceNeeded = store.maintenance.isDiskFull || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
+	if state.isSpaceNeeded && !wasSpaceNeeded {
+		for local := range store.listReplicas() {
+			local.needsCompaction = true
+		}
+	}
+}
+
+// startCompactions runs the most urgent compactions, up to the budget, and sets their rate.
+func (store *Store) startCompactions() {
+	type candidate struct {
+		local *localShard
+		plan  *lsm.Compaction
+	}
+	var candidates []candidate
+	state, physicalTime := &store.maintenance.compactions, store.options.Clock.GetPhysicalTime()
+	backlogBytes := state.runningBytes
+	for local := range store.listReplicas() {
+		if !local.needsCompaction || local.isCompacting {
+			continue
+		}
+		plan := local.replica.GetMachine().GetTree().PlanCompaction(lsm.PlanOptions{
+			EraseThrough: store.getShardErasureTarget(local.id, physicalTime), ToleratesGarbage: !state.isSpaceNeeded,
+		})
+		if local.needsCompaction = plan != nil; plan != nil {
+			candidates = append(candidates, candidate{local, plan})
+			backlogBytes += plan.InputBytes
+		}
+	}
+	state.backlogBytes.Store(backlogBytes)
+	for len(candidates) > 0 && state.runningCount < store.options.Budgets.CompactionCount {
+		best := slices.MaxFunc(candidates, func(left, right candidate) int { return cmp.Compare(left.plan.Priority, right.plan.Priority) })
+		candidates = slices.DeleteFunc(candidates, func(other candidate) bool { return other == best })
+		store.runCompaction(best.local, best.plan)
+	}
+}
+
+func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction) {
+	compacted, state := local.replica, &store.maintenance.compactions
+	store.options.Logger.Debug("compacting", "shard", local.id, "input_bytes", compaction.InputBytes, "priority", compaction.Priority)
+	local.isCompacting = true
+	state.runningCount++
+	state.runningBytes += compaction.InputBytes
+	store.runTask(env.TaskBackground, compaction.Run, func(err error) {
+		state.runningCount--
+		state.runningBytes -= compaction.InputBytes
+		switch {
+		case errors.Is(err, syscall.ENOSPC):
+			store.options.Loop.Schedule(sweepInterval, func() { local.isCompacting = false })
+			return
+		case err != nil:
+			store.handleStorageError(compacted, err)
+		}
+		local.isCompacting = false
+		store.startCompactions()
+	})
+}
