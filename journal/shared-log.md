@@ -50,3 +50,21 @@ The cost is that those bytes are written twice. The effect on the whole cluster 
 - **A retry logs its value again**, under a later timestamp than the purge that covers it. The log's lowest
   timestamp then overstated what was erased. The watermark now lags it by the lifetime of a request, or by
   the history if that is shorter.
+
+## Direct I/O
+
+One `pwrite` with `O_DIRECT|O_DSYNC` against `pwrite` and `fdatasync`, overwriting a file, in a C program (two runs):
+
+| Batch | Buffered: CPU, latency (µs) | Direct: CPU, latency (µs) |
+|---|---|---|
+| 4 KiB | 83 to 90, 220 | 61 to 72, 190 to 209 |
+| 32 KiB | 81 to 111, 229 to 264 | 65 to 78, 214 to 235 |
+| 128 KiB | 118 to 127, 312 to 326 | 80 to 89, 270 to 302 |
+
+Log syncs are 6.5% of the CPU, so this would save 1.5%. Not built: a follower's catch-up reads the log on the event
+loop, and would then wait for the disk.
+
+## Large batches
+
+A returning node's batches exceed 4 MiB. Each grew by a quarter at a time on untouched memory and was then dropped,
+which was a quarter of that node's CPU. Buffers now double, and a large one is kept for a second.

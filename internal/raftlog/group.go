@@ -70,6 +70,7 @@ func (group *Group) writeRecord(record *Record, entries []*raftpb.Entry, lowestT
 	batch.buffer = appendRecordHeader(batch.buffer, record, len(entries))
 	group.applyRecordHeader(record)
 	for _, entry := range entries {
+		batch.reserveBytes(len(entry.Data) + encodedEntryOverhead)
 		batch.buffer = appendEntry(batch.buffer, entry)
 		offset := int(batch.getEnd()) - len(entry.Data)
 		group.addSlot(batch.segment, RecordEntry{entry.GetTerm(), entry.GetType(), offset, entry.Data})

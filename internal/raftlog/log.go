@@ -96,9 +96,10 @@ type Log struct {
 	isRetiring   bool
 
 	// batches are not yet durable. The first is being written if isWriting is set.
-	batches      []*batch
-	freeBatches  []*batch
-	lastSequence uint64 // Of the newest batch.
+	batches           []*batch
+	freeBatches       []*batch
+	largeBufferExpiry time.Duration
+	lastSequence      uint64 // Of the newest batch.
 	// syncedSequence is the newest durable batch, and syncedEnd the position after it.
 	syncedSequence uint64
 	syncedEnd      position

@@ -3,15 +3,18 @@ package raftlog
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
-// Buffers are reused unless one large batch has grown them beyond maxFreeBufferBytes.
+// Buffers are reused. One above maxFreeBufferBytes is kept only for largeBufferLifetime after a batch
+// that needed it, as during a catch-up: growing it again on untouched memory would stall the loop.
 const (
-	maxFreeBatchCount  = 2
-	maxFreeBufferBytes = 4 << 20
+	maxFreeBatchCount   = 2
+	maxFreeBufferBytes  = 4 << 20
+	largeBufferLifetime = time.Second
 )
 
 // zeros is the most by which extendFile extends a file.
@@ -32,6 +35,13 @@ type batch struct {
 }
 
 func (batch *batch) getEnd() int64 { return batch.offset + int64(len(batch.buffer)) }
+
+// reserveBytes makes space for count more bytes. It doubles the buffer, where append would add a quarter.
+func (batch *batch) reserveBytes(count int) {
+	if count > cap(batch.buffer)-len(batch.buffer) {
+		batch.buffer = slices.Grow(batch.buffer, max(count, len(batch.buffer)))
+	}
+}
 
 type syncWaiter struct {
 	sequence uint64
@@ -182,7 +192,11 @@ func (log *Log) markDurable(batch *batch) {
 		batch.segment.stale = noContents
 	}
 	log.batches = slices.Delete(log.batches, 0, 1)
-	if len(log.freeBatches) < maxFreeBatchCount && cap(batch.buffer) <= maxFreeBufferBytes {
+	now := log.options.Loop.GetMonotonicTime()
+	if len(batch.buffer) > maxFreeBufferBytes/2 {
+		log.largeBufferExpiry = now + largeBufferLifetime
+	}
+	if len(log.freeBatches) < maxFreeBatchCount && (cap(batch.buffer) <= maxFreeBufferBytes || now < log.largeBufferExpiry) {
 		log.freeBatches = append(log.freeBatches, batch)
 	}
 }

@@ -217,7 +217,7 @@ func TestDeduplicationStateFollowsTheRequestsInFlight(t *testing.T) {
 	}
 	node.applyLog(firstShardID, log.finishEntry(), false)
 	machine := node.machines[firstShardID]
-	require.LessOrEqual(t, len(machine.results.clients[1].results), 202)
+	require.LessOrEqual(t, len(slices.Concat(machine.results.clients[1].results.blocks...)), 202)
 	gc := encodeCommand(hlc.Timestamp(2*RequestLifetime), &shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{}}})
 	node.applyLog(firstShardID, append(log.entries, makeEntry(len(log.entries), gc)), false)
 	require.Empty(t, machine.results.clients)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -27,9 +26,8 @@ type storedResult struct {
 type clientResults struct {
 	lowestUnanswered        uint64
 	highestRequestTimestamp hlc.Timestamp
-	// results[evictedCount:] is sorted by sequence, and none is below lowestUnanswered.
-	results      []storedResult
-	evictedCount int
+	// results has none below lowestUnanswered.
+	results resultList
 }
 
 // resultTable makes writes apply once. A request that was applied either has its result here or
@@ -53,35 +51,14 @@ func (table *resultTable) observeRequest(id tombstone.RequestID, lowestUnanswere
 	}
 	client.highestRequestTimestamp = max(client.highestRequestTimestamp, id.Timestamp)
 	client.lowestUnanswered = max(client.lowestUnanswered, min(lowestUnanswered, id.Sequence))
-	for client.evictedCount < len(client.results) && client.results[client.evictedCount].sequence < client.lowestUnanswered {
-		client.evictedCount++
-	}
-	if client.evictedCount*2 >= len(client.results) {
-		client.compactResults()
-	}
+	client.results.removeBelow(client.lowestUnanswered)
 	return client
-}
-
-func (client *clientResults) compactResults() {
-	client.results = client.results[:copy(client.results, client.results[client.evictedCount:])]
-	client.evictedCount = 0
-}
-
-func (client *clientResults) searchResults(sequence uint64) (position int, isFound bool) {
-	live := client.results[client.evictedCount:]
-	if len(live) == 0 || live[len(live)-1].sequence < sequence {
-		return len(client.results), false
-	}
-	position, isFound = slices.BinarySearchFunc(live, sequence, func(result storedResult, sequence uint64) int {
-		return cmp.Compare(result.sequence, sequence)
-	})
-	return client.evictedCount + position, isFound
 }
 
 // findResult returns the answer to a request that must not be applied: a repeated or expired one.
 func (table *resultTable) findResult(client *clientResults, id tombstone.RequestID) (storedResult, bool) {
-	if position, isFound := client.searchResults(id.Sequence); isFound {
-		if result := client.results[position]; result.requestTimestamp == id.Timestamp {
+	if result, isFound := client.results.findResult(id.Sequence); isFound {
+		if result.requestTimestamp == id.Timestamp {
 			return result, true
 		}
 		return storedResult{code: pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT}, true
@@ -113,9 +90,9 @@ func (machine *Machine) FindResult(id tombstone.RequestID) (result Result, isFou
 func (table *resultTable) storeResult(client *clientResults, id tombstone.RequestID, result storedResult) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if position, isFound := client.searchResults(id.Sequence); !isFound && id.Sequence >= client.lowestUnanswered {
+	if id.Sequence >= client.lowestUnanswered {
 		result.sequence, result.requestTimestamp = id.Sequence, id.Timestamp
-		client.results = slices.Insert(client.results, position, result)
+		client.results.addResult(result)
 	}
 }
 
@@ -129,11 +106,7 @@ func (table *resultTable) advanceThreshold(threshold hlc.Timestamp) {
 			delete(table.clients, clientID)
 			continue
 		}
-		client.compactResults()
-		client.results = slices.DeleteFunc(client.results, func(result storedResult) bool { return result.requestTimestamp < table.threshold })
-		if len(client.results) < cap(client.results)/8 {
-			client.results = slices.Clone(client.results)
-		}
+		client.results.removeIf(func(result storedResult) bool { return result.requestTimestamp < table.threshold })
 	}
 }
 
@@ -145,7 +118,7 @@ func (table *resultTable) exportClients() []*shardpb.ClientResults {
 		record := &shardpb.ClientResults{
 			ClientId: clientID, LowestUnansweredSequence: client.lowestUnanswered, HighestRequestTimestamp: uint64(client.highestRequestTimestamp),
 		}
-		for _, result := range client.results[client.evictedCount:] {
+		for result := range client.results.listResults {
 			record.Results = append(record.Results, &shardpb.WriteResult{
 				Sequence: result.sequence, RequestTimestamp: uint64(result.requestTimestamp),
 				Code: result.code, Timestamp: uint64(result.timestamp), Cutoff: uint64(result.cutoff),
@@ -161,7 +134,7 @@ func importResultTable(metadata *shardpb.Metadata) resultTable {
 	for _, record := range metadata.Clients {
 		client := &clientResults{lowestUnanswered: record.LowestUnansweredSequence, highestRequestTimestamp: hlc.Timestamp(record.HighestRequestTimestamp)}
 		for _, result := range record.Results {
-			client.results = append(client.results, storedResult{
+			client.results.addResult(storedResult{
 				sequence: result.Sequence, requestTimestamp: hlc.Timestamp(result.RequestTimestamp),
 				code: result.Code, timestamp: hlc.Timestamp(result.Timestamp), cutoff: hlc.Timestamp(result.Cutoff),
 			})
