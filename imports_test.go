@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/manifest", "internal/transport"},
 	{"internal/table"},
 	{"api", "internal/tombstone", "internal/env/statefile"},
-	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/version"},
+	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/bufferpool", "internal/version"},
 }
 
 func isWithin(path, tree string) bool { return path == tree || strings.HasPrefix(path, tree+"/") }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,20 +85,39 @@ func decodePage(encoded *pb.ScanPage, rows []Row) (Page, error) {
 		page.HasMore, page.Remaining = true, convertSpan(encoded.RemainingSpan)
 	}
 	page.Rows = slices.Grow(rows, min(int(encoded.RowCount), len(encoded.EncodedRows)))
-	var row pb.Row
 	for data := encoded.EncodedRows; len(data) > 0; {
-		message, length := protowire.ConsumeBytes(data[1:])
-		row.Key, row.Value, row.Timestamp = nil, nil, 0
-		err := errors.New("malformed field")
-		if data[0] == repeatedFieldTag && length >= 0 {
-			err = row.UnmarshalVTUnsafe(message)
+		message, length := cutField(data, repeatedFieldTag)
+		row, err := decodeRow(message)
+		if length == 0 {
+			err = errors.New("malformed field")
 		}
 		if err != nil {
 			return Page{}, newError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "decode row %d of a scan page: %v", len(page.Rows), err)
 		}
-		// Clipping keeps an append by the caller from overwriting the next row.
-		page.Rows = append(page.Rows, Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Timestamp: Timestamp(row.Timestamp)})
-		data = data[1+length:]
+		page.Rows, data = append(page.Rows, row), data[length:]
 	}
 	return page, nil
+}
+
+// decodeRow reads the layout that nodes write directly, and leaves any other to the generated decoder.
+func decodeRow(message []byte) (Row, error) {
+	const keyTag, valueTag, timestampTag = 1<<3 | byte(protowire.BytesType), 2<<3 | byte(protowire.BytesType), 3<<3 | byte(protowire.Fixed64Type)
+	key, keyLength := cutField(message, keyTag)
+	value, valueLength := cutField(message[keyLength:], valueTag)
+	if rest := message[keyLength+valueLength:]; len(rest) == 9 && rest[0] == timestampTag {
+		return Row{Key: key, Value: value, Timestamp: Timestamp(binary.LittleEndian.Uint64(rest[1:]))}, nil
+	}
+	var row pb.Row
+	err := row.UnmarshalVTUnsafe(message)
+	return Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Timestamp: Timestamp(row.Timestamp)}, err
+}
+
+// cutField returns the contents and the encoded length of the field that begins data, or a zero
+// length unless it has tag. The contents are clipped, so that an append cannot overwrite the next field.
+func cutField(data []byte, tag byte) (contents []byte, length int) {
+	if len(data) == 0 || data[0] != tag {
+		return nil, 0
+	}
+	contents, length = protowire.ConsumeBytes(data[1:])
+	return slices.Clip(contents), max(1+length, 0)
 }

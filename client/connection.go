@@ -13,9 +13,11 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
 )
@@ -93,6 +95,7 @@ func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
 		grpc.WithReadBufferSize(socketBufferBytes),
 		grpc.WithWriteBufferSize(socketBufferBytes),
 		grpc.WithDisableRetry(),
+		experimental.WithBufferPool(bufferpool.Shared),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	}, client.options.DialOptions...)...)
 }
@@ -291,7 +294,7 @@ func (connection *connection) sendBatches(ctx context.Context, stream grpc.Clien
 				return
 			}
 		}
-		pool := mem.DefaultBufferPool()
+		pool := bufferpool.Shared
 		buffer := pool.Get(size)
 		*buffer = (*buffer)[:0]
 		for index := range attempts {

@@ -3,7 +3,8 @@ package client
 import "time"
 
 const (
-	minWindowSize, maxWindowSize = 64, 4096
+	// A window of 4,096 calls carries 100,000 calls per second only while they take under 40 ms.
+	minWindowSize, initialWindowSize, maxWindowSize = 64, 4096, 16384
 	// responsesPerIncrease is how many responses that are not refusals widen the window by one.
 	responsesPerIncrease = 16
 	// maxQueueDelay is the wait for the window above which new calls are refused. It bounds the time
@@ -17,19 +18,21 @@ const (
 // sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
 // in the client, where they cost the node nothing; otherwise, refusing the retries of a large
 // backlog takes all of the node's time. The unanswered calls of one stalled shard do not close the
-// window, because the responses of other shards move it. The zero value is fully open.
+// window, because the responses of other shards move it. The zero value has the initial size.
 type sendWindow struct {
 	// startTag is above every sent attempt that was answered or withdrawn.
 	startTag uint64
-	// reduction is maxWindowSize minus the window's size, in responses.
+	// reduction is initialWindowSize minus the window's size, in responses.
 	reduction int
 	// reducedTag is the first tag sent after the last reduction. Refusals below it belong to the same overload.
 	reducedTag uint64
-	// backlogStartTime is when a call was last added to at most a full window of unsent calls.
+	// backlogStartTime is when a call was last added to at most initialWindowSize unsent calls.
 	backlogStartTime time.Duration
 }
 
-func (window *sendWindow) getSize() int { return maxWindowSize - window.reduction/responsesPerIncrease }
+func (window *sendWindow) getSize() int {
+	return initialWindowSize - window.reduction/responsesPerIncrease
+}
 
 // getEndTag returns the lowest tag that may not be sent yet.
 func (window *sendWindow) getEndTag() uint64 { return window.startTag + uint64(window.getSize()) }
@@ -38,17 +41,17 @@ func (window *sendWindow) getEndTag() uint64 { return window.startTag + uint64(w
 func (window *sendWindow) recordResponse(tag, unsentTag uint64, isOverloaded bool) {
 	switch {
 	case !isOverloaded:
-		window.reduction = max(window.reduction-1, 0)
+		window.reduction = max(window.reduction-1, (initialWindowSize-maxWindowSize)*responsesPerIncrease)
 	case tag >= window.reducedTag:
-		window.reduction = (maxWindowSize - max(window.getSize()/2, minWindowSize)) * responsesPerIncrease
+		window.reduction = (initialWindowSize - max(window.getSize()/2, minWindowSize)) * responsesPerIncrease
 		window.reducedTag = unsentTag
 	}
 }
 
-// isCongested is called before each call is added. It reports whether more than a full window of
-// calls has been unsent for maxBacklogTime, and the oldest of them for maxQueueDelay.
+// isCongested is called before each call is added. It reports whether more than initialWindowSize
+// calls have been unsent for maxBacklogTime, and the oldest of them for maxQueueDelay.
 func (pending *pendingCalls) isCongested(now time.Duration) bool {
-	if pending.getEndTag()-pending.unsentTag <= maxWindowSize {
+	if pending.getEndTag()-pending.unsentTag <= initialWindowSize {
 		pending.window.backlogStartTime = now
 		return false
 	}

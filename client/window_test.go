@@ -11,7 +11,7 @@ func TestSendWindowHalvesOncePerOverloadAndRecovers(t *testing.T) {
 	for tag := range uint64(100) {
 		window.recordResponse(tag, 100, true)
 	}
-	require.Equal(t, maxWindowSize/2, window.getSize())
+	require.Equal(t, initialWindowSize/2, window.getSize())
 	for tag := uint64(100); tag < 200; tag++ {
 		window.recordResponse(tag, tag+1, true)
 	}
@@ -24,7 +24,7 @@ func TestSendWindowHalvesOncePerOverloadAndRecovers(t *testing.T) {
 
 func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 	var pending pendingCalls
-	for range 5 * maxWindowSize {
+	for range 5 * initialWindowSize {
 		pending.calls = append(pending.calls, &call{})
 	}
 	countSendable := func() (count int) {
@@ -33,14 +33,14 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 		}
 		return count
 	}
-	require.Equal(t, maxWindowSize, countSendable())
+	require.Equal(t, initialWindowSize, countSendable())
 	require.False(t, pending.isCongested(maxBacklogTime))
 	require.True(t, pending.isCongested(maxBacklogTime+1))
 	pending.removeCall(9)
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 
 	// Calls that ended before they were sent take no part of it.
-	for tag := pending.unsentTag; tag < 3*maxWindowSize; tag++ {
+	for tag := pending.unsentTag; tag < 3*initialWindowSize; tag++ {
 		pending.removeCall(tag)
 	}
 	pending.removeCall(10)

@@ -2,39 +2,12 @@ package server
 
 import (
 	"fmt"
-	"math/bits"
-	"sync"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/wilvane/tidemark/internal/bufferpool"
 )
-
-// maxPooledBufferBits is the logarithm of the largest capacity that is reused.
-const maxPooledBufferBits = 21
-
-// tieredPool is a mem.BufferPool with a tier for each power of two. Unlike gRPC's pools, it does not
-// clear a buffer: the codec and gRPC's frame reader overwrite every byte that they ask for.
-type tieredPool [maxPooledBufferBits + 1]sync.Pool
-
-var bufferPool = &tieredPool{}
-
-func (pool *tieredPool) Get(length int) *[]byte {
-	tier := bits.Len(uint(max(length, 1) - 1))
-	if tier > maxPooledBufferBits {
-		return new(make([]byte, length))
-	}
-	if buffer, found := pool[tier].Get().(*[]byte); found {
-		*buffer = (*buffer)[:length]
-		return buffer
-	}
-	return new(make([]byte, length, 1<<tier))
-}
-
-func (pool *tieredPool) Put(buffer *[]byte) {
-	if tier := bits.Len(uint(cap(*buffer))) - 1; tier >= 0 && tier <= maxPooledBufferBits {
-		pool[tier].Put(buffer)
-	}
-}
 
 type generatedMessage interface {
 	SizeVT() int
@@ -49,10 +22,12 @@ func (codec) Name() string { return "proto" }
 
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
+	case mem.BufferSlice: // It is encoded already.
+		return message, nil
 	case generatedMessage:
-		buffer := bufferPool.Get(message.SizeVT())
+		buffer := bufferpool.Shared.Get(message.SizeVT())
 		_, err := message.MarshalToSizedBufferVT(*buffer)
-		return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, err
+		return mem.BufferSlice{mem.NewBuffer(buffer, bufferpool.Shared)}, err
 	case proto.Message:
 		encoded, err := proto.Marshal(message)
 		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err

@@ -9,7 +9,9 @@ import (
 )
 
 func init() {
-	registerService(func(server *Server) { pb.RegisterKeyValueServer(server.grpcServer, &keyValueService{server: server}) })
+	registerService(func(server *Server) {
+		server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})
+	})
 }
 
 // keyValueService implements the data API. Its unary methods and its stream share one path.

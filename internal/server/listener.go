@@ -119,16 +119,21 @@ func (connection *prefixedConnection) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// routedCredentials tells gRPC about the TLS session that the router has established.
+// routedCredentials tells gRPC about the TLS session that the router has established, and
+// meters the connection.
 type routedCredentials struct {
 	credentials.TransportCredentials
+	slots chan struct{}
 }
 
-func newRoutedCredentials() routedCredentials { return routedCredentials{insecure.NewCredentials()} }
+func newRoutedCredentials(budgetBytes int64) routedCredentials {
+	return routedCredentials{insecure.NewCredentials(), newInboundSlots(budgetBytes)}
+}
 
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	metered := newMeteredConnection(connection, routed.slots)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		return connection, credentials.TLSInfo{State: secured.ConnectionState()}, nil
+		return metered, credentials.TLSInfo{State: secured.ConnectionState()}, nil
 	}
-	return routed.TransportCredentials.ServerHandshake(connection)
+	return routed.TransportCredentials.ServerHandshake(metered)
 }

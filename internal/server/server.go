@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/env"
@@ -71,6 +72,7 @@ type Server struct {
 	grpcServer *grpc.Server
 
 	requestBudget, responseBudget byteBudget
+	unflushedStreams              streamSet
 	metrics                       *metrics
 }
 
@@ -138,7 +140,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	defer httpServer.Close()
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials()), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.requestBudget.limitBytes)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
 	pb.RegisterFormationServer(startupServer, &formationService{server: server})
@@ -188,7 +190,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(server.executor)
+	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{server.executor, &server.unflushedStreams})
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}
@@ -257,15 +259,18 @@ func (server *Server) openWitness(stored nodeIdentity) (raftlog.Witness, error) 
 
 func (server *Server) newGRPCServer() *grpc.Server {
 	// Static windows avoid gRPC's bandwidth probes, which cost a round trip for each burst.
-	const windowBytes, maxStreamCount = 4 << 20, 4096
+	const connectionWindowBytes, maxStreamCount = 16 << 20, 4096
+	// Workers keep their stacks, which a new goroutine for each unary call would have to grow.
+	const workerCount = 256
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newRoutedCredentials()),
+		grpc.Creds(newRoutedCredentials(server.requestBudget.limitBytes)),
 		grpc.ForceServerCodecV2(codec{}),
-		experimental.BufferPool(bufferPool),
+		experimental.BufferPool(bufferpool.Shared),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamCount),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(4*windowBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.NumStreamWorkers(workerCount),
 		grpc.WriteBufferSize(256<<10),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),

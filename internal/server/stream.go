@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -24,20 +23,18 @@ const (
 	maxSlowStreamBytes = 1 << 20
 )
 
-// completion is a response that waits to be sent.
-type completion struct {
-	response  *pb.Response
+// streamCall is what a response needs to know about its request.
+type streamCall struct {
 	tag       uint64
 	startTime time.Duration
-	// rowBytes is the size of a read's result, which is charged to the response budget.
-	rowBytes  int64
 	operation operation
-	// isExclusive is set if nothing else references the response, as for a direct request.
-	isExclusive bool
+	// isDirect implies that nothing else references the response.
+	isDirect bool
 }
 
 // clientStream serves one Stream call. One goroutine receives, and posts each batch to the loop
-// as one callback. Another sends all the responses that have accumulated as one batch.
+// as one callback. Whatever produces a response also encodes it, while it is in that core's cache.
+// Another goroutine sends the batches that have accumulated.
 type clientStream struct {
 	server     *Server
 	grpcStream grpc.ServerStream
@@ -46,20 +43,20 @@ type clientStream struct {
 	mutex sync.Mutex
 	// canSend wakes the sender, and canReceive the receiver.
 	canSend, canReceive sync.Cond
-	completions         []completion
-	// queuedRowBytes is the sum of the completions' rowBytes.
+	// batches hold the queuedCount responses that wait to be sent.
+	batches     []responseBatch
+	queuedCount int
+	// queuedRowBytes is the size of their rows, which is charged to the response budget.
 	queuedRowBytes int64
 	// sendStartTime is when the sender took the responses that it is sending, or zero.
 	sendStartTime time.Duration
-	// unansweredCount is the number of received requests that have no completion yet.
+	// unansweredCount is the number of received requests that have no response yet.
 	unansweredCount int
 	// receiveError is io.EOF once the client has sent its last request.
 	receiveError error
 	isClosed     bool
-
-	// batch and responses are reused by the sender.
-	batch     pb.ResponseBatch
-	responses []pb.Response
+	// isUnflushed is set while the stream is in the server's unflushedStreams.
+	isUnflushed bool
 }
 
 // Stream implements pb.KeyValueServer.
@@ -83,14 +80,15 @@ func (stream *clientStream) receiveRequests() error {
 		request *pb.Request
 		respond func(*pb.Response)
 	}
-	server := stream.server
+	server, connection := stream.server, getConnection(stream.grpcStream.Context())
 	for {
-		var batch pb.RequestBatch
+		var batch sizedBatch
 		if err := stream.grpcStream.RecvMsg(&batch); err != nil {
 			return err
 		}
+		connection.recordMessage(batch.messageBytes)
 		stream.mutex.Lock()
-		for len(stream.completions) >= maxUnsentResponseCount && !stream.isClosed {
+		for stream.queuedCount >= maxUnsentResponseCount && !stream.isClosed {
 			stream.canReceive.Wait()
 		}
 		stream.unansweredCount += len(batch.Requests)
@@ -99,15 +97,15 @@ func (stream *clientStream) receiveRequests() error {
 		startTime := server.getUptime()
 		admitted := make([]admittedRequest, 0, len(batch.Requests))
 		for _, request := range batch.Requests {
-			tag, operation, isDirect := request.Tag, getOperation(request), request.Direct
+			call := streamCall{tag: request.Tag, startTime: startTime, operation: getOperation(request), isDirect: request.Direct}
 			chargedBytes, failure := server.admitRequest(stream.caller, request)
 			if failure != nil {
-				stream.complete(completion{response: &pb.Response{Error: failure}, tag: tag, startTime: startTime, operation: operation})
+				stream.queueResponse(call, &pb.Response{Error: failure})
 				continue
 			}
 			admitted = append(admitted, admittedRequest{request, func(response *pb.Response) {
 				server.requestBudget.release(chargedBytes)
-				stream.complete(completion{response: response, tag: tag, startTime: startTime, operation: operation, isExclusive: isDirect})
+				stream.queueResponse(call, response)
 			}})
 		}
 		server.loop.PostRequests(len(admitted), func() {
@@ -118,33 +116,64 @@ func (stream *clientStream) receiveRequests() error {
 	}
 }
 
-// complete queues a response. It may run on any goroutine, and never blocks.
-func (stream *clientStream) complete(result completion) {
-	result.rowBytes = int64(len(result.response.GetScan().GetEncodedRows()) + len(result.response.GetGet().GetRow().GetValue()))
-	budget := &stream.server.responseBudget
+// queueResponse may run on any goroutine, and never blocks.
+func (stream *clientStream) queueResponse(call streamCall, response *pb.Response) {
+	server := stream.server
+	rowBytes := int64(len(response.Scan.GetEncodedRows()) + len(response.Get.GetRow().GetValue()))
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.unansweredCount--
 	if stream.isClosed {
 		return
 	}
-	// Clients that do not read can exhaust the budget, so any stream may queue one response beyond it.
-	if len(stream.completions) == 0 {
-		budget.usedBytes.Add(result.rowBytes)
-	} else if result.rowBytes > 0 && stream.isBacklogged() {
-		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the connection carries rows more slowly than they are requested: %d bytes are unsent", stream.queuedRowBytes)}
-	} else if result.rowBytes > 0 && !budget.tryAcquire(result.rowBytes) {
-		result.rowBytes, result.response = 0, &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the unsent responses of this node reach its limit of %d bytes", budget.limitBytes)}
+	if failure := stream.chargeRows(rowBytes); failure != nil {
+		rowBytes, response = 0, &pb.Response{Error: failure}
 	}
-	stream.completions = append(stream.completions, result)
-	stream.queuedRowBytes += result.rowBytes
-	// Under load, a write's response waits for a read's or for the next cycle, to share its packet.
-	if loop := stream.server.loop; result.response.Write == nil || loop.GetPacedInterval() == 0 {
+	server.metrics.recordRequest(call.operation, response.Error, server.getUptime()-call.startTime)
+	// Under load, responses wait for the end of a read task or for the next cycle, to share a packet.
+	isTaskResult := call.isDirect && (response.Scan != nil || response.Get != nil)
+	mayWait := (isTaskResult || response.Write != nil) && server.loop.GetPacedInterval() != 0
+
+	if count := len(stream.batches); count == 0 || stream.batches[count-1].byteCount+int(rowBytes) > responseBatchBytes {
+		stream.batches = append(stream.batches, newResponseBatch())
+	}
+	stream.batches[len(stream.batches)-1].addResponse(call.tag, response, call.isDirect)
+	stream.queuedCount++
+	stream.queuedRowBytes += rowBytes
+	if !mayWait {
 		stream.canSend.Signal()
-	} else if len(stream.completions) == 1 {
-		loop.Post(stream.canSend.Signal)
+		return
+	}
+	if stream.queuedCount == 1 {
+		server.loop.Post(stream.wakeSender)
+	}
+	if isTaskResult && !stream.isUnflushed {
+		stream.isUnflushed = true
+		server.unflushedStreams.addStream(stream)
+	}
+}
+
+// chargeRows charges a read's result to the response budget, or refuses it. The caller holds mutex.
+func (stream *clientStream) chargeRows(rowBytes int64) *pb.Error {
+	switch budget := &stream.server.responseBudget; {
+	case rowBytes == 0:
+	case stream.queuedCount == 0: // Clients that do not read can exhaust the budget, so any stream may queue one response beyond it.
+		budget.usedBytes.Add(rowBytes)
+	case stream.isBacklogged():
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the connection carries rows more slowly than they are requested: %d bytes are unsent", stream.queuedRowBytes)
+	case !budget.tryAcquire(rowBytes):
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the unsent responses of this node reach its limit of %d bytes", budget.limitBytes)
+	}
+	return nil
+}
+
+func (stream *clientStream) wakeSender() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	stream.isUnflushed = false
+	if stream.queuedCount > 0 {
+		stream.canSend.Signal()
 	}
 }
 
@@ -154,11 +183,11 @@ func (stream *clientStream) isBacklogged() bool {
 }
 
 func (stream *clientStream) sendResponses() error {
-	var completions []completion
+	var batches []responseBatch
 	for {
 		stream.mutex.Lock()
 		stream.sendStartTime = 0
-		for len(stream.completions) == 0 {
+		for stream.queuedCount == 0 {
 			if err := stream.receiveError; err != nil && !errors.Is(err, io.EOF) {
 				stream.mutex.Unlock()
 				return err
@@ -168,64 +197,28 @@ func (stream *clientStream) sendResponses() error {
 			}
 			stream.canSend.Wait()
 		}
-		completions, stream.completions = stream.completions, completions[:0]
-		stream.queuedRowBytes, stream.sendStartTime = 0, stream.server.getUptime()
+		rowBytes := stream.queuedRowBytes
+		batches, stream.batches = stream.batches, batches[:0]
+		stream.queuedCount, stream.queuedRowBytes, stream.sendStartTime = 0, 0, stream.server.getUptime()
 		stream.canReceive.Signal()
 		stream.mutex.Unlock()
 
-		err := stream.sendCompletions(completions)
-		stream.releaseCompletions(completions)
+		var err error
+		for index := 0; index < len(batches) && err == nil; index++ {
+			err = stream.grpcStream.SendMsg(batches[index].finishMessage(uint64(stream.server.loop.GetPacedInterval().Microseconds())))
+		}
+		clear(batches)
+		stream.server.responseBudget.release(rowBytes)
 		if err != nil {
 			return err
 		}
 	}
 }
 
-func (stream *clientStream) sendCompletions(completions []completion) error {
-	if len(stream.responses) < len(completions) {
-		stream.responses = make([]pb.Response, 2*len(completions))
-	}
-	defer clear(stream.responses[:len(completions)])
-	now := stream.server.getUptime()
-	batch, batchBytes := &stream.batch, int64(0)
-	batch.Responses = batch.Responses[:0]
-	batch.BatchIntervalMicroseconds = uint32(stream.server.loop.GetPacedInterval().Microseconds())
-	for index := range completions {
-		result := &completions[index]
-		stream.server.metrics.recordRequest(result.operation, result.response.Error, now-result.startTime)
-		responseBytes := result.rowBytes + 64 + int64(result.response.Error.SizeVT())
-		if batchBytes > 0 && batchBytes+responseBytes > responseBatchBytes {
-			if err := stream.grpcStream.SendMsg(batch); err != nil {
-				return err
-			}
-			batch.Responses, batchBytes = batch.Responses[:0], 0
-		}
-		// The response is copied, because the node may pass the same one to several requests.
-		source, tagged := result.response, &stream.responses[index]
-		tagged.Tag, tagged.Error, tagged.Write = result.tag, source.Error, source.Write
-		tagged.Get, tagged.Scan, tagged.GetTimestamp = source.Get, source.Scan, source.GetTimestamp
-		batch.Responses, batchBytes = append(batch.Responses, tagged), batchBytes+responseBytes
-	}
-	return stream.grpcStream.SendMsg(batch)
-}
-
-func (stream *clientStream) releaseCompletions(completions []completion) {
-	var rowBytes int64
-	for index := range completions {
-		rowBytes += completions[index].rowBytes
-		if completions[index].isExclusive {
-			shard.RecycleResponse(completions[index].response)
-		}
-	}
-	stream.server.responseBudget.release(rowBytes)
-	clear(completions)
-}
-
 func (stream *clientStream) close() {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	stream.isClosed = true
-	stream.releaseCompletions(stream.completions)
-	stream.completions = nil
+	stream.isClosed, stream.batches = true, nil
+	stream.server.responseBudget.release(stream.queuedRowBytes)
 	stream.canReceive.Signal()
 }

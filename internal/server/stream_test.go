@@ -25,7 +25,7 @@ func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, 
 	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
 	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
-	pb.RegisterKeyValueServer(server.grpcServer, &keyValueService{server: server})
+	server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	go func() { _ = server.grpcServer.Serve(listener) }()
