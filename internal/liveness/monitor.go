@@ -23,6 +23,8 @@ const (
 	// Timeout is the silence after which a peer is down, unless most nodes stall.
 	Timeout = 500 * time.Millisecond
 
+	// roundTripWeight is the number of recent heartbeats that the average follows.
+	roundTripWeight = 4
 	// distantPast is an active time that is older than every timeout.
 	distantPast = -time.Hour
 )
@@ -59,6 +61,8 @@ type Stats struct {
 	PausedTime time.Duration
 	// Timeout is the current timeout, and CommonStall the result of GetCommonStall.
 	Timeout, CommonStall time.Duration
+	// RoundTrip is the result of GetRoundTrip.
+	RoundTrip time.Duration
 	// ClockOffset is the local wall time minus the median.
 	ClockOffset  time.Duration
 	Restrictions Restriction
@@ -79,6 +83,8 @@ type peer struct {
 	hasEcho               bool
 	// stall and syncDelay are those of the last heartbeat.
 	stall, syncDelay time.Duration
+	// roundTrip is a moving average, which includes the wait for both loops.
+	roundTrip time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
 	wallOrigin hlc.Timestamp
 }
@@ -143,6 +149,12 @@ func (monitor *Monitor) Unwatch(node identity.NodeID) {
 func (monitor *Monitor) IsLive(node identity.NodeID) bool {
 	state := monitor.peers[node]
 	return state == nil || state.isLive
+}
+
+// IsOneWay reports whether node is heard, but is down because it does not hear this node.
+func (monitor *Monitor) IsOneWay(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && !state.isLive && monitor.getActiveTime()-state.heardAt < Timeout
 }
 
 // IsWatched reports whether a failure of node would be detected. It holds for the own node.
@@ -383,9 +395,11 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 // the first one may be the time nearest to the own clock that a round trip with stalls permits.
 func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTime time.Duration) {
 	roundTrip, maxRoundTrip := arrivalTime-message.echoTime-message.holdDelay, monitor.options.Clock.GetMaxOffset()/2
-	switch {
-	case message.holdDelay < 0 || roundTrip < 0:
+	if message.holdDelay < 0 || roundTrip < 0 {
 		return
+	}
+	state.roundTrip += (min(roundTrip, Timeout) - state.roundTrip) / roundTripWeight
+	switch {
 	case roundTrip <= maxRoundTrip:
 		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
 	case state.wallOrigin == 0 && roundTrip <= maxRoundTrip+monitor.stall.value+state.stall:

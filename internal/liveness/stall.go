@@ -44,6 +44,9 @@ func (maximum *recentMaximum) addSample(sample, now time.Duration) {
 // GetCommonStall returns the longest stall that a majority of one shard's nodes may have had recently.
 func (monitor *Monitor) GetCommonStall() time.Duration { return monitor.stats.CommonStall }
 
+// GetRoundTrip returns the recent round trip between this node's loop and those of its slower peers.
+func (monitor *Monitor) GetRoundTrip() time.Duration { return monitor.stats.RoundTrip }
+
 // IsStable reports whether node, which may be the own node, has had no recent stall that would cost
 // it its leaderships.
 func (monitor *Monitor) IsStable(node identity.NodeID) bool {
@@ -62,13 +65,15 @@ func (monitor *Monitor) IsStable(node identity.NodeID) bool {
 // keeps the shortest timeout, so that a majority of such nodes still replaces a leader that does.
 func (monitor *Monitor) updateTimeout() {
 	monitor.stats.CommonStall = monitor.findCommonValue(monitor.stall.value, func(state *peer) time.Duration { return state.stall })
+	monitor.stats.RoundTrip = monitor.findCommonValue(0, func(state *peer) time.Duration { return state.roundTrip })
 	monitor.stats.Timeout = max(Timeout, stallTimeoutFactor*min(monitor.stall.value, monitor.stats.CommonStall))
 }
 
 // isDiskStalled holds for a sync beyond the timeout, and sooner for one far slower than most peers'.
+// A sync ends on the loop, so the loop's stalls lengthen it.
 func (monitor *Monitor) isDiskStalled() bool {
 	commonDelay := monitor.findCommonValue(monitor.syncDelay, func(state *peer) time.Duration { return state.syncDelay })
-	return monitor.syncDelay > min(monitor.stats.Timeout, max(minDiskStall, stallTimeoutFactor*commonDelay))
+	return monitor.syncDelay > min(monitor.stats.Timeout, max(minDiskStall, stallTimeoutFactor*max(commonDelay, monitor.stall.value)))
 }
 
 // HasFasterDisk reports whether the syncs of a watched node are much shorter than this node's.

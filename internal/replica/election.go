@@ -75,7 +75,7 @@ func (replica *Replica) handleLeaderChange() {
 // scaleElectionTimeout lets an election finish on slow disks and starved nodes. It waits for up to
 // four syncs and round trips in sequence, and the voters may be slower than this node.
 func (replica *Replica) scaleElectionTimeout(timeout time.Duration, attemptCount int) time.Duration {
-	stepDuration := max(replica.host.Log.EstimateSyncDuration(), replica.getStallAllowance())
+	stepDuration := max(replica.host.Log.EstimateSyncDuration(), replica.host.Liveness.GetRoundTrip(), replica.getStallAllowance())
 	return min(timeout<<min(max(attemptCount, 0), 16), maxElectionTimeout) + 4*min(stepDuration, maxElectionTimeout)
 }
 
@@ -196,7 +196,7 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
 	replica.observeLeaderCommit(message.Index)
 	// A leader that can send but not receive would interrupt each election of its successor.
-	if message.Raft.GetTerm() <= replica.hardState.Term && !replica.isLive(message.From) {
+	if message.Raft.GetTerm() <= replica.hardState.Term && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
 		return false
 	}
 	return message.Raft.GetType() != raftpb.MsgApp || !replica.refusesEntries()
