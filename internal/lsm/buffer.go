@@ -102,7 +102,7 @@ func (buffer *writeBuffer) addEntry(entry *table.Entry) (growth int64) {
 	if buffer.isEmpty() || entry.Timestamp < buffer.minTimestamp {
 		buffer.minTimestamp = entry.Timestamp
 	}
-	buffer.references = append(buffer.references, recordReference(chunk<<32|min(size, maxPrefetchBytes)<<offsetBits|offset))
+	buffer.references = append(growSlice(buffer.references, 1), recordReference(chunk<<32|min(size, maxPrefetchBytes)<<offsetBits|offset))
 	buffer.rawBytes += int64(len(entry.Key) + len(entry.Value))
 	if !buffer.hasNewRecords.Load() {
 		buffer.hasNewRecords.Store(true)

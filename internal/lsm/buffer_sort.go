@@ -52,6 +52,15 @@ type sortItem struct {
 
 var sortItemPool = sync.Pool{New: func() any { return new([]sortItem) }}
 
+// growSlice is slices.Grow for megabytes. That clears its new memory without preemption, so a garbage
+// collection that starts meanwhile stops the whole node until the last page has been faulted in.
+func growSlice[Element any](elements []Element, count int) []Element {
+	if len(elements)+count <= cap(elements) {
+		return elements
+	}
+	return append(make([]Element, 0, 2*len(elements)+count+count/4), elements...)
+}
+
 // appendSorted appends references to destination in the order of their entries.
 func (chunks chunkList) appendSorted(destination, references []recordReference) []recordReference {
 	if len(references) == 0 {
@@ -59,13 +68,13 @@ func (chunks chunkList) appendSorted(destination, references []recordReference) 
 	}
 	pooled := sortItemPool.Get().(*[]sortItem)
 	defer sortItemPool.Put(pooled)
-	*pooled = slices.Grow((*pooled)[:0], 2*len(references))
+	*pooled = growSlice((*pooled)[:0], 2*len(references))
 	items, scratch := (*pooled)[:len(references)], (*pooled)[len(references):2*len(references)]
 	for index, reference := range references {
 		items[index].reference = reference
 	}
 	chunks.sortItems(items, scratch, 0)
-	destination = slices.Grow(destination, len(items))
+	destination = growSlice(destination, len(items))
 	for index := range items {
 		destination = append(destination, items[index].reference)
 	}

@@ -76,9 +76,13 @@ func openMerger(input *mergeInput) *merger {
 	merger.hasUniformCutoff, merger.uniformCutoff = true, input.since
 	merger.tombstones = input.tombstones.NewCursor(input.timestamp)
 	if input.tombstones.GetCount() > 0 {
-		cutoff := merger.tombstones.Seek(input.span.Start)
-		if merger.hasUniformCutoff = merger.tombstones.GetInterval().ContainsSpan(input.span); merger.hasUniformCutoff {
-			merger.uniformCutoff = cutoff
+		oldestVersion := getMinTimestamp(input.tables)
+		merger.tombstones.Restrict(input.span, oldestVersion)
+		if merger.hasUniformCutoff = false; merger.tombstones.MayHide(oldestVersion) {
+			cutoff := merger.tombstones.Seek(input.span.Start)
+			if merger.hasUniformCutoff = merger.tombstones.GetInterval().ContainsSpan(input.span); merger.hasUniformCutoff {
+				merger.uniformCutoff = cutoff
+			}
 		}
 	}
 	merger.tableCursors = resizeCursors(merger.tableCursors, len(input.tables))

@@ -34,13 +34,14 @@ func BenchmarkDrainBacklog(b *testing.B) {
 
 // BenchmarkOverlap reads 250,000 flushed rows under 100,000 tombstones. Every row is live, and one
 // tombstone elsewhere has a higher cutoff than every row, so each read must search the index.
+// The tombstones of the shape "gaps" are newer than every row, and lie between the rows.
 func BenchmarkOverlap(b *testing.B) {
 	const rowCount, tombstoneCount = 250_000, 100_000
 	keys := make([][]byte, rowCount+1)
 	for row := range keys {
 		keys[row] = makeRowKey(row)
 	}
-	for _, shape := range []string{"none", "nested", "staircase", "random", "short"} {
+	for _, shape := range []string{"none", "nested", "staircase", "random", "short", "gaps"} {
 		log, random := &testLog{highest: tombstoneCount}, rand.New(rand.NewPCG(1, 2))
 		for _, key := range keys {
 			log.addPut(key, make([]byte, 200))
@@ -53,6 +54,10 @@ func BenchmarkOverlap(b *testing.B) {
 				"nested": {0, offset + 1}, "staircase": {offset, offset + rowCount/10},
 				"random": {start, start + 1 + random.IntN(rowCount-start)}, "short": {start, start + 1 + random.IntN(10)},
 			}[shape]
+			if shape == "gaps" {
+				log.addRangeDelete(append(makeRowKey(start), 1), append(makeRowKey(start), 2), firstCommit)
+				continue
+			}
 			log.addRangeDelete(makeRowKey(bounds[0]), makeRowKey(bounds[1]), hlc.Timestamp(index+1))
 		}
 		node := newTestNode(b, 0)

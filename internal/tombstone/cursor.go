@@ -16,8 +16,12 @@ type Cursor struct {
 	cutoff       hlc.Timestamp
 	interval     keyspan.Span
 	isPositioned bool
-	levelCount   int
-	levels       [maxLevelCount]levelCursor
+	// ceiling is at or above the cutoff of every key in ceilingInterval, if hasCeiling is set.
+	hasCeiling      bool
+	ceiling         hlc.Timestamp
+	ceilingInterval keyspan.Span
+	levelCount      int
+	levels          [maxLevelCount]levelCursor
 }
 
 // levelCursor holds one level's cutoff for the leaves [startLeaf, endLeaf), which are in one node.
@@ -42,9 +46,53 @@ func (index *Index) NewCursor(readTimestamp hlc.Timestamp) (cursor Cursor) {
 }
 
 // IsHidden reports whether the rule hides the version of key with the given timestamp. It does not
-// move the cursor if the version is newer than every cutoff.
+// move the cursor if the version is newer than every cutoff near key.
 func (cursor *Cursor) IsHidden(key []byte, version hlc.Timestamp) bool {
-	return cursor.MayHide(version) && CoversVersion(cursor.Seek(key), version)
+	if !cursor.MayHide(version) {
+		return false
+	}
+	if cursor.isPositioned && cursor.interval.ContainsKey(key) {
+		return CoversVersion(cursor.cutoff, version)
+	}
+	if !cursor.hasCeiling || !cursor.ceilingInterval.ContainsKey(key) {
+		cursor.findCeiling(key, version)
+	}
+	return CoversVersion(cursor.ceiling, version) && CoversVersion(cursor.Seek(key), version)
+}
+
+// Restrict promises that later keys are in span. If that is narrow, MayHide then considers only the
+// tombstones near it. It stops as soon as one of those may hide oldestVersion.
+func (cursor *Cursor) Restrict(span keyspan.Span, oldestVersion hlc.Timestamp) {
+	const maxIntervalCount = 4
+	key, highest := span.Start, hlc.Timestamp(0)
+	for range maxIntervalCount {
+		cursor.findCeiling(key, oldestVersion)
+		if highest = max(highest, cursor.ceiling); CoversVersion(highest, oldestVersion) {
+			return
+		}
+		if key = cursor.ceilingInterval.End; cursor.ceilingInterval.IsUnbounded() || !span.EndsAfter(key) {
+			cursor.maxCutoff = highest
+			return
+		}
+	}
+}
+
+// findCeiling bounds the cutoffs of the tier-0 nodes around key, whatever the read timestamp. That
+// reads none of their bounds or history, and serves a scan for up to fanout leaves. A level that
+// cannot hide version is not searched.
+func (cursor *Cursor) findCeiling(key []byte, version hlc.Timestamp) {
+	cursor.hasCeiling, cursor.ceiling, cursor.ceilingInterval = true, 0, keyspan.Span{}
+	for position := range cursor.levelCount {
+		level := cursor.levels[position].level
+		if !CoversVersion(level.tree.maxCutoff, version) {
+			cursor.ceiling = max(cursor.ceiling, level.tree.maxCutoff)
+			continue
+		}
+		node := level.searchNodes(key)
+		cursor.ceiling = max(cursor.ceiling, level.tree.ceilings[node])
+		bounds := keyspan.Span{Start: level.getBound(node * fanout), End: level.getBound(min((node+1)*fanout, level.getLeafCount()))}
+		cursor.ceilingInterval = cursor.ceilingInterval.Intersect(bounds)
+	}
 }
 
 // MayHide is false if no key's version with the given timestamp is hidden.

@@ -24,6 +24,8 @@ const (
 type cutoffTree struct {
 	tiers     [][]node
 	maxCutoff hlc.Timestamp
+	// ceilings holds the highest cutoff over any leaf of each tier-0 node.
+	ceilings []hlc.Timestamp
 }
 
 type slotCutoffs [fanout]hlc.Timestamp
@@ -81,6 +83,10 @@ func buildCutoffTree(records []record, leafCount int) cutoffTree {
 		for position := range nodes {
 			nodes[position].replayUpdates()
 		}
+	}
+	tree.ceilings = make([]hlc.Timestamp, len(tree.tiers[0]))
+	for position := range tree.ceilings {
+		tree.ceilings[position] = max(tree.tiers[0][position].maxCutoff, tree.findInheritedCutoff(position*fanout, hlc.MaxTimestamp))
 	}
 	return tree
 }

@@ -198,6 +198,7 @@ func TestLargeIndexMatchesTheRuleInLinearMemory(t *testing.T) {
 		for range 40 {
 			readTimestamp := firstCommit + hlc.Timestamp(random.IntN(count*5/4))
 			cursor, row := index.NewCursor(readTimestamp), random.IntN(benchmarkRowCount)
+			unpositioned := cursor
 			for range 50 {
 				row = max(0, row+random.IntN(200)-100)
 				key := makeRowKey(row)
@@ -205,6 +206,11 @@ func TestLargeIndexMatchesTheRuleInLinearMemory(t *testing.T) {
 				require.Equal(t, expected, cursor.Seek(key), "%s: row %d at %d", shape, row, readTimestamp)
 				require.True(t, cursor.IsHidden(key, expected))
 				require.False(t, cursor.IsHidden(key, expected+1))
+				require.Equal(t, expected != 0, unpositioned.IsHidden(key, max(expected, 1)))
+				require.False(t, unpositioned.IsHidden(key, expected+1))
+				restricted := index.NewCursor(readTimestamp)
+				restricted.Restrict(keyspan.Span{Start: makeRowKey(max(0, row-random.IntN(2000))), End: makeRowKey(row + 1)}, expected+hlc.Timestamp(random.IntN(2*count)))
+				require.True(t, restricted.IsHidden(key, expected))
 			}
 		}
 	}

@@ -51,11 +51,16 @@ func (level *level) appendBound(key []byte) int32 {
 	return int32(level.getLeafCount() - 1)
 }
 
-// findNode returns the leaves of the tier-0 node that holds key, and prefetches them.
-func (level *level) findNode(key []byte) (startLeaf, endLeaf int) {
-	position := sort.Search(len(level.tree.tiers[0])-1, func(position int) bool {
+// searchNodes returns the position of the tier-0 node that holds key.
+func (level *level) searchNodes(key []byte) int {
+	return sort.Search(len(level.tree.tiers[0])-1, func(position int) bool {
 		return bytes.Compare(level.getBound((position+1)*fanout), key) > 0
 	})
+}
+
+// findNode returns the leaves of the tier-0 node that holds key, and prefetches them.
+func (level *level) findNode(key []byte) (startLeaf, endLeaf int) {
+	position := level.searchNodes(key)
 	level.prefetchNode(position)
 	return position * fanout, min((position+1)*fanout, level.getLeafCount())
 }
