@@ -99,19 +99,21 @@ func (client *Client) releasePending(size int) {
 	client.pendingBytes.Add(-int64(size))
 }
 
-func (call *call) startWrite() {
-	call.renewID()
-	call.dispatch()
-}
-
-// renewID replaces the request ID, if the call has one.
-func (call *call) renewID() {
-	call.releaseID()
-	client := call.client
-	call.id.timestamp = NewTimestamp(time.Now())
+// issueIDs gives a request ID to each write of calls that has none. It runs when they are sent,
+// because every shard keeps the results from the lowest unanswered sequence on.
+func (client *Client) issueIDs(calls []*call) {
+	if len(calls) == 0 {
+		return
+	}
+	timestamp := NewTimestamp(time.Now())
 	client.sequenceMutex.Lock()
-	call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
-	client.sequenceMutex.Unlock()
+	defer client.sequenceMutex.Unlock()
+	for _, call := range calls {
+		if call.operation == operationWrite && call.id.sequence == 0 {
+			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
+			call.id.timestamp = timestamp
+		}
+	}
 }
 
 func (call *call) releaseID() {
@@ -119,6 +121,7 @@ func (call *call) releaseID() {
 		call.client.sequenceMutex.Lock()
 		call.client.sequencer.Release(call.id.sequence)
 		call.client.sequenceMutex.Unlock()
+		call.id = writeID{}
 	}
 }
 
@@ -214,7 +217,7 @@ func (call *call) handleResponse(response *pb.Response) {
 func (call *call) handleFailure(failure *pb.Error) {
 	isRetryable := call.retry.RecordFailure(failure)
 	if failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED && call.operation == operationWrite {
-		call.renewID()
+		call.releaseID() // The next attempt gets a new one.
 	} else if !isRetryable {
 		call.fail(nil)
 		return

@@ -73,6 +73,8 @@ type connection struct {
 	channel    *grpc.ClientConn
 	endSession context.CancelCauseFunc
 	pending    pendingCalls
+	// takenCalls is reused by takeAttempts.
+	takenCalls []*call
 }
 
 func newConnection(client *Client, node identity.NodeID, address string) *connection {
@@ -166,8 +168,8 @@ func (connection *connection) enqueue(call *call) error {
 		connection.mutex.Unlock()
 		return errCongested
 	}
-	isFirst := connection.pending.unsentTag == connection.pending.getEndTag()
-	connection.pending.calls = append(connection.pending.calls, call)
+	isFirst := connection.pending.getUnsentCount() == 0
+	connection.pending.addCall(call)
 	connection.mutex.Unlock()
 	if isFirst {
 		signal(connection.wake)
@@ -188,16 +190,25 @@ func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	pending := &connection.pending
-	for tag, endTag := pending.firstTag, pending.getEndTag(); tag < endTag; tag++ {
-		if tag%callsPerLock == 0 {
-			connection.mutex.Unlock()
-			runtime.Gosched()
-			connection.mutex.Lock()
-		}
-		if call := pending.findCall(tag); call != nil {
+	for _, queue := range [...]*callQueue{&pending.sent, &pending.retries, &pending.firstAttempts} {
+		isSent := queue == &pending.sent
+		for index, endIndex := queue.firstIndex, queue.getEndIndex(); index < endIndex; index++ {
+			if index%callsPerLock == 0 {
+				connection.mutex.Unlock()
+				runtime.Gosched()
+				connection.mutex.Lock()
+			}
+			call := queue.findCall(index)
+			if call == nil {
+				continue
+			}
 			if cause := getCause(call); cause != nil {
-				withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, tag < pending.unsentTag)})
-				pending.removeCall(tag)
+				withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, isSent)})
+				if isSent {
+					pending.removeSent(index)
+				} else {
+					queue.removeCall(index)
+				}
 			}
 		}
 	}
@@ -207,7 +218,7 @@ func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []
 
 // resumeSender is called, under mutex, when the window may have moved.
 func (connection *connection) resumeSender() {
-	if connection.pending.unsentTag < connection.pending.getEndTag() {
+	if connection.pending.getUnsentCount() > 0 {
 		signal(connection.wake)
 	}
 }
@@ -313,10 +324,19 @@ func (connection *connection) sendBatches(ctx context.Context, stream grpc.Clien
 	}
 }
 
+// takeAttempts appends the attempts of one message to attempts, and returns an upper bound of their encoded size.
 func (connection *connection) takeAttempts(attempts []attempt) (taken []attempt, size int) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
-	return connection.pending.takeUnsent(attempts)
+	firstTag := connection.pending.sent.getEndIndex()
+	calls, size := connection.pending.takeUnsent(connection.takenCalls[:0])
+	connection.client.issueIDs(calls)
+	for index, call := range calls {
+		attempts = append(attempts, attempt{tag: firstTag + uint64(index), isDirect: call.isDirect, id: call.id, cutoff: call.cutoff, payload: call.payload})
+	}
+	clear(calls)
+	connection.takenCalls = calls
+	return attempts, size
 }
 
 func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
@@ -330,9 +350,9 @@ func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
 		connection.batchInterval.Store(int64(min(time.Duration(batch.BatchIntervalMicroseconds)*time.Microsecond, maxBatchInterval)))
 		connection.mutex.Lock()
 		for _, response := range batch.Responses {
-			calls = append(calls, connection.pending.removeCall(response.Tag))
+			calls = append(calls, connection.pending.removeSent(response.Tag))
 			isOverloaded := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED
-			connection.pending.window.recordResponse(response.Tag, connection.pending.unsentTag, isOverloaded)
+			connection.pending.window.recordResponse(response.Tag, connection.pending.sent.getEndIndex(), isOverloaded)
 		}
 		connection.resumeSender()
 		connection.mutex.Unlock()

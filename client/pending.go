@@ -1,61 +1,82 @@
 package client
 
-// pendingCalls holds the unanswered calls of a connection by tag. Tags are consecutive, so a
-// slice serves as the map, and its tail as the send queue.
-type pendingCalls struct {
-	// calls[i] has the tag firstTag+i, or is nil once it is removed.
-	calls    []*call
-	firstTag uint64
-	// unsentTag is the lowest tag that was not handed to the stream.
-	unsentTag uint64
-	window    sendWindow
+// callQueue is a FIFO queue whose calls have consecutive indexes, by which they can be removed.
+type callQueue struct {
+	// calls[i] has the index firstIndex+i, or is nil once it is removed. The first is not nil.
+	calls      []*call
+	firstIndex uint64
 }
 
-// getEndTag returns the tag of the next call that is added.
-func (pending *pendingCalls) getEndTag() uint64 { return pending.firstTag + uint64(len(pending.calls)) }
+// getEndIndex returns the index of the next call that is added.
+func (queue *callQueue) getEndIndex() uint64 { return queue.firstIndex + uint64(len(queue.calls)) }
 
-// findCall returns the call with tag, or nil.
-func (pending *pendingCalls) findCall(tag uint64) *call {
-	if tag < pending.firstTag || tag >= pending.getEndTag() {
+func (queue *callQueue) addCall(added *call) { queue.calls = append(queue.calls, added) }
+
+// findCall returns the call with index, or nil.
+func (queue *callQueue) findCall(index uint64) *call {
+	if index < queue.firstIndex || index >= queue.getEndIndex() {
 		return nil
 	}
-	return pending.calls[tag-pending.firstTag]
+	return queue.calls[index-queue.firstIndex]
 }
 
-// removeCall removes and returns the call with tag, or nil. A call removed before it was sent is never sent.
-func (pending *pendingCalls) removeCall(tag uint64) *call {
-	removed := pending.findCall(tag)
-	if removed == nil {
-		return nil
+// removeCall removes and returns the call with index, or nil.
+func (queue *callQueue) removeCall(index uint64) *call {
+	removed := queue.findCall(index)
+	if removed != nil {
+		queue.calls[index-queue.firstIndex] = nil
 	}
-	pending.calls[tag-pending.firstTag] = nil
-	if tag < pending.unsentTag {
-		pending.window.startTag = max(pending.window.startTag, tag+1)
+	for len(queue.calls) > 0 && queue.calls[0] == nil {
+		queue.calls = queue.calls[1:]
+		queue.firstIndex++
 	}
-	for len(pending.calls) > 0 && pending.calls[0] == nil {
-		pending.calls = pending.calls[1:]
-		pending.firstTag++
-	}
-	pending.unsentTag = max(pending.unsentTag, pending.firstTag)
-	pending.window.startTag = max(pending.window.startTag, pending.firstTag)
 	return removed
 }
 
-// takeUnsent appends the attempts of one message to attempts, and returns an upper bound of their
-// encoded size.
-func (pending *pendingCalls) takeUnsent(attempts []attempt) (taken []attempt, size int) {
-	for ; pending.unsentTag < pending.getEndTag(); pending.unsentTag++ {
-		call := pending.findCall(pending.unsentTag)
-		if call == nil {
-			pending.window.startTag++
-			continue
-		}
-		attemptSize := len(call.payload) + maxAttemptOverheadBytes
-		if (size > 0 && size+attemptSize > maxMessageBytes) || pending.unsentTag >= pending.window.getEndTag() {
-			break
-		}
-		size += attemptSize
-		attempts = append(attempts, attempt{tag: pending.unsentTag, isDirect: call.isDirect, id: call.id, cutoff: call.cutoff, payload: call.payload})
+// pendingCalls holds the unanswered calls of a connection.
+type pendingCalls struct {
+	// sent is indexed by tag.
+	sent callQueue
+	// Retries are sent before first attempts. Otherwise each would wait for the whole backlog again.
+	retries, firstAttempts callQueue
+	window                 sendWindow
+}
+
+func (pending *pendingCalls) addCall(added *call) {
+	if added.retry.GetLastFailure() != nil {
+		pending.retries.addCall(added)
+	} else {
+		pending.firstAttempts.addCall(added)
 	}
-	return attempts, size
+}
+
+// getUnsentCount may include removed calls, but is zero without an unsent one.
+func (pending *pendingCalls) getUnsentCount() int {
+	return len(pending.retries.calls) + len(pending.firstAttempts.calls)
+}
+
+// removeSent removes and returns the call with tag, or nil.
+func (pending *pendingCalls) removeSent(tag uint64) *call {
+	removed := pending.sent.removeCall(tag)
+	if removed != nil {
+		pending.window.startTag = max(pending.window.startTag, tag+1)
+	}
+	return removed
+}
+
+// takeUnsent appends the calls of one message to calls, and returns an upper bound of their encoded
+// size. They get the highest tags, in order.
+func (pending *pendingCalls) takeUnsent(calls []*call) (taken []*call, size int) {
+	for _, queue := range [...]*callQueue{&pending.retries, &pending.firstAttempts} {
+		for len(queue.calls) > 0 {
+			attemptSize := len(queue.calls[0].payload) + maxAttemptOverheadBytes
+			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= pending.window.getEndTag() {
+				return calls, size
+			}
+			next := queue.removeCall(queue.firstIndex)
+			pending.sent.addCall(next)
+			calls, size = append(calls, next), size+attemptSize
+		}
+	}
+	return calls, size
 }

@@ -51,10 +51,12 @@ func (window *sendWindow) recordResponse(tag, unsentTag uint64, isOverloaded boo
 // isCongested is called before each call is added. It reports whether more than initialWindowSize
 // calls have been unsent for maxBacklogTime, and the oldest of them for maxQueueDelay.
 func (pending *pendingCalls) isCongested(now time.Duration) bool {
-	if pending.getEndTag()-pending.unsentTag <= initialWindowSize {
+	if pending.getUnsentCount() <= initialWindowSize {
 		pending.window.backlogStartTime = now
 		return false
 	}
-	oldest := pending.findCall(pending.unsentTag)
-	return oldest != nil && now-oldest.attemptTime > maxQueueDelay && now-pending.window.backlogStartTime > maxBacklogTime
+	hasOldCall := func(queue *callQueue) bool {
+		return len(queue.calls) > 0 && now-queue.calls[0].attemptTime > maxQueueDelay
+	}
+	return now-pending.window.backlogStartTime > maxBacklogTime && (hasOldCall(&pending.firstAttempts) || hasOldCall(&pending.retries))
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 func TestSendWindowHalvesOncePerOverloadAndRecovers(t *testing.T) {
@@ -25,7 +27,7 @@ func TestSendWindowHalvesOncePerOverloadAndRecovers(t *testing.T) {
 func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 	var pending pendingCalls
 	for range 5 * initialWindowSize {
-		pending.calls = append(pending.calls, &call{})
+		pending.addCall(&call{})
 	}
 	countSendable := func() (count int) {
 		for taken, _ := pending.takeUnsent(nil); len(taken) > 0; taken, _ = pending.takeUnsent(nil) {
@@ -36,13 +38,24 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 	require.Equal(t, initialWindowSize, countSendable())
 	require.False(t, pending.isCongested(maxBacklogTime))
 	require.True(t, pending.isCongested(maxBacklogTime+1))
-	pending.removeCall(9)
+	pending.removeSent(9)
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 
 	// Calls that ended before they were sent take no part of it.
-	for tag := pending.unsentTag; tag < 3*initialWindowSize; tag++ {
-		pending.removeCall(tag)
+	for index := pending.firstAttempts.firstIndex; index < 3*initialWindowSize; index++ {
+		pending.firstAttempts.removeCall(index)
 	}
-	pending.removeCall(10)
+	pending.removeSent(10)
 	require.Equal(t, 1, countSendable())
+}
+
+func TestRetryIsSentBeforeTheBacklog(t *testing.T) {
+	var pending pendingCalls
+	pending.addCall(&call{})
+	retried := &call{}
+	retried.retry.RecordFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "full"))
+	pending.addCall(retried)
+	taken, _ := pending.takeUnsent(nil)
+	require.Len(t, taken, 2)
+	require.Same(t, retried, taken[0])
 }

@@ -76,7 +76,7 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		done(WriteResult{CommitTimestamp: Timestamp(result.CommitTimestamp), Cutoff: Timestamp(result.Cutoff), PurgeID: strings.Clone(result.PurgeId)}, nil)
 	}
 	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
-		call.startWrite()
+		call.dispatch()
 		return
 	}
 	client.requestTimestamp(ctx, batch.rangeDeletes, func(cutoff Timestamp, err error) {
@@ -85,7 +85,7 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 			return
 		}
 		call.cutoff = cutoff
-		call.startWrite()
+		call.dispatch()
 	})
 }
 
