@@ -103,6 +103,30 @@ func TestWriteMovesToTheNewLeaderWithItsID(t *testing.T) {
 	}
 }
 
+// The route does not change, so only successes release the calls that the leader has refused.
+func TestRefusedBacklogReturnsToTheSameLeader(t *testing.T) {
+	const callCount = 2000
+	isRefused := map[uint64]bool{}
+	cluster := startScriptedCluster(t, func(node uint32, request *pb.Request) *pb.Response {
+		if sequence := request.Write.Id.Sequence; !isRefused[sequence] {
+			isRefused[sequence] = true
+			return newRefusal(pb.ErrorCode_ERROR_CODE_NOT_LEADER)
+		}
+		return acknowledgeWrite(node, request)
+	})
+	client := cluster.dial(t, Options{})
+	var results []<-chan error
+	for range callCount {
+		results = append(results, startPut(t.Context(), client))
+	}
+	for _, result := range results {
+		require.NoError(t, <-result)
+	}
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	require.Less(t, cluster.followerRefusalCount, callCount/2)
+}
+
 func TestSilentFollowerIsPolledRarely(t *testing.T) {
 	cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response { return nil })
 	cluster.silentNode = 2

@@ -183,6 +183,11 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 			isDue = route != failedRoute && (route.LeaderNodeId != 0 || route.Shard != failedRoute.GetShard())
 		}
 		if isDue || call.getEndCause(now) != nil {
+			// The failure of a call that was held back is out of date. If such calls went to followers
+			// first, none would succeed and release the others until all had had their turn.
+			if now-call.attemptTime >= sweepInterval && monitor.client.isLeaderResponsive(failedRoute, now) {
+				call.retry.PreferLeader()
+			}
 			call.attemptTime = now
 			call.dispatch()
 			continue
@@ -198,6 +203,12 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 	}
 	monitor.delayed = slices.Delete(calls, keptCount, len(calls))
 	return nextTime
+}
+
+func (client *Client) isLeaderResponsive(route *pb.Route, now time.Duration) bool {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	return client.connections[identity.NodeID(route.GetLeaderNodeId())].isResponsive(now)
 }
 
 func (monitor *monitor) sweepPending(now time.Duration) {

@@ -32,6 +32,7 @@ type scriptedCluster struct {
 	script func(node uint32, request *pb.Request) *pb.Response
 	// silentNode answers no request for routes, and silentPollCount counts those.
 	silentNode, silentPollCount uint32
+	followerRefusalCount        int
 	// writes holds the writes that reached script.
 	writes []*pb.WriteRequest
 }
@@ -138,6 +139,7 @@ func (node *scriptedNode) serve(request *pb.Request) *pb.Response {
 		return &pb.Response{Error: failure}
 	}
 	if request.Direct && node.id != cluster.leader {
+		cluster.followerRefusalCount++
 		return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Routes: cluster.getRoutes()}}
 	}
 	if request.Write != nil {

@@ -58,6 +58,9 @@ func (retry *Retry) SelectNode(route *pb.Route, isAvailable func(identity.NodeID
 	return retry.node
 }
 
+// PreferLeader lets the next attempt go to the hinted leader, even if the last one failed there.
+func (retry *Retry) PreferLeader() { retry.node = 0 }
+
 // GetRoute returns the route of the last attempt.
 func (retry *Retry) GetRoute() *pb.Route { return retry.route }
 
