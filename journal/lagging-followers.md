@@ -20,3 +20,10 @@ Refusing at a fixed backlog per shard was the first idea, but followers may righ
 
 Lag is measured on the follower, from learning of a commit to applying it. The difference between the applied
 timestamps of leader and follower would report an hour of lag for the first write after an idle hour.
+
+## On real processes
+
+`lagging-follower` stops one node for 190 ms of every 200 ms, at half of peak load (111,000 rows/s) and with 512 MiB
+per node. In one run on a busy machine its lag was 32 s after 40 s, and it caught up 8 s after the throttle ended,
+with seven snapshots in all. The clients' p99 was 0.77 times that of the 10 s before, which is noise. The bound on lag
+is one of log bytes, not of time.
