@@ -33,7 +33,7 @@ const (
 
 	// A busy node asks for a pause between batches, which applies within these limits.
 	maxPacedBatchBytes = 256 << 10
-	maxBatchInterval   = 5 * time.Millisecond
+	maxBatchInterval   = 20 * time.Millisecond
 
 	minReconnectDelay = 25 * time.Millisecond
 	maxReconnectDelay = 500 * time.Millisecond

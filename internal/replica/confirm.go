@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// confirmationRetryDelay is how long a round waits for the prompt followers before it goes to all.
+	// confirmationRetryDelay is the age from which each tick repeats a round.
 	confirmationRetryDelay = 20 * time.Millisecond
 	// minBroadcastReadCount is the size from which a round goes to all at once. The fastest
 	// followers then decide its latency, and its reads share the cost of the messages.
@@ -62,15 +62,10 @@ func (replica *Replica) startConfirmation() {
 	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
 	replica.sendConfirmation(isLarge)
-	replica.completeRounds()
-}
-
-// repeatConfirmation sends the unanswered round to every follower.
-func (replica *Replica) repeatConfirmation() {
-	replica.leadership.hasLazyFollowers = false
-	if len(replica.leadership.confirmation.rounds) > 0 {
-		replica.sendConfirmation(true)
+	if leadership.hasLazyFollowers && !isLarge {
+		replica.requestLazyCheck()
 	}
+	replica.completeRounds()
 }
 
 func (replica *Replica) sendConfirmation(isBroadcast bool) {
@@ -134,7 +129,7 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 				replica.host.latencies.recordOverdue(follower.id.GetNode(), now-round.startTime)
 			}
 		}
-		replica.repeatConfirmation()
+		replica.promptAllFollowers()
 	}
 }
 

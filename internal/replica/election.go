@@ -92,8 +92,10 @@ func (replica *Replica) getCampaignBackoff() time.Duration {
 
 // getCampaignStagger orders the voters that may lead, differently for each shard, so that they do
 // not split the vote and a failed node's leaderships spread over its peers. A voter that lags or
-// has just stalled comes last.
-func (replica *Replica) getCampaignStagger() (delay time.Duration) {
+// has just stalled comes last. The neighbors of oldLeader come first: the others may lack entries.
+func (replica *Replica) getCampaignStagger(oldLeader identity.NodeID) (delay time.Duration) {
+	neighbors := replica.findNeighbors(oldLeader)
+	isNeighbor := func(node identity.NodeID) bool { return oldLeader != 0 && slices.Contains(neighbors[:], node) }
 	monitor := replica.host.Liveness
 	isLast := replica.isLagging() || !monitor.IsStable(replica.host.Node)
 	for _, peer := range replica.state.Descriptor.Replicas {
@@ -104,7 +106,11 @@ func (replica *Replica) getCampaignStagger() (delay time.Duration) {
 		if isStable && isLast {
 			delay += campaignStagger
 		}
-		if (isStable || isLast) && replica.isPreferred(peer.GetReplicaID(), replica.id) {
+		isEarlier := isNeighbor(peer.GetNode())
+		if isEarlier == isNeighbor(replica.host.Node) {
+			isEarlier = replica.isPreferred(peer.GetReplicaID(), replica.id)
+		}
+		if (isStable || isLast) && isEarlier {
 			delay += campaignStagger
 		}
 	}
@@ -159,15 +165,15 @@ func (replica *Replica) startCampaign() {
 
 // forgetLeader lets the replica vote, and schedules its own campaign.
 func (replica *Replica) forgetLeader() {
+	oldLeader := replica.leaderID.GetNode()
 	_ = replica.raft.ForgetLeader()
 	replica.processReady()
-	replica.scheduleCampaign(replica.getCampaignStagger())
+	replica.scheduleCampaign(replica.getCampaignStagger(oldLeader))
 	// Failure detectors differ by up to a heartbeat interval. The first candidate's request is answered
 	// now, as if the network had delayed it.
-	request := replica.election.earlyPreVote
+	request := replica.getEarlyPreVote()
 	replica.election.earlyPreVote = nil
-	if request != nil && !replica.isClosed && replica.verification.isVerified &&
-		replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime < 2*liveness.HeartbeatInterval {
+	if request != nil && !replica.isClosed && replica.verification.isVerified {
 		replica.stepRaft(request)
 	}
 }
@@ -188,7 +194,7 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 		replica.forgetLeader()
 	case event == liveness.EventUp && replica.leaderID == 0 && replica.election.attemptCount > 1:
 		replica.election.attemptCount = 0
-		replica.scheduleCampaign(replica.getCampaignStagger())
+		replica.scheduleCampaign(replica.getCampaignStagger(0))
 	}
 }
 
@@ -212,7 +218,7 @@ func (replica *Replica) observeCandidate(message *Message) {
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
-		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) {
+		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) && !replica.hasBetterEarlyPreVote(message.Raft) {
 			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = message.Raft, replica.host.Loop.GetMonotonicTime()
 		}
 		replica.QueryLeader()
@@ -220,6 +226,21 @@ func (replica *Replica) observeCandidate(message *Message) {
 		// Leave the candidate time to finish.
 		replica.scheduleCampaign(replica.getCampaignBackoff())
 	}
+}
+
+// getEarlyPreVote returns nil unless the request is recent.
+func (replica *Replica) getEarlyPreVote() *raftpb.Message {
+	if replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime >= 2*liveness.HeartbeatInterval {
+		return nil
+	}
+	return replica.election.earlyPreVote
+}
+
+// hasBetterEarlyPreVote reports whether a candidate with a longer log than request's has asked. A
+// lazy follower cannot win against it.
+func (replica *Replica) hasBetterEarlyPreVote(request *raftpb.Message) bool {
+	kept := replica.getEarlyPreVote()
+	return kept.GetLogTerm() == request.GetLogTerm() && kept.GetIndex() > request.GetIndex()
 }
 
 // isLogUpToDate reports whether the candidate's log is at least as recent as this replica's.

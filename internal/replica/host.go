@@ -79,6 +79,8 @@ type HostOptions struct {
 type Stats struct {
 	// BacklogPauses counts the waits of the reads for lagging followers.
 	BacklogPauses uint64
+	// Hedges counts the times that a leader turned to its lazy followers.
+	Hedges uint64
 
 	ProposedEntries, ProposedCommands, AppliedEntries, Reads, RefusedRequests uint64
 	Campaigns, ElectionsWon, RecoveryElections, LeaderTransfers               uint64
@@ -91,10 +93,11 @@ type Stats struct {
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
 type Host struct {
 	HostOptions
-	stats     Stats
-	encoder   encoder
-	latencies peerLatencies
-	backlog   backlogReader
+	stats       Stats
+	encoder     encoder
+	latencies   peerLatencies
+	lazyLeaders replicaQueue
+	backlog     backlogReader
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -144,7 +147,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
-	host.backlog.waiting.membershipBit = 8
+	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit = 8, 16
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 	return host

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -50,6 +51,7 @@ type leadership struct {
 	isUrgent bool
 	// hasLazyFollowers is set while the leader's neighbors are enough for a prompt majority.
 	hasLazyFollowers bool
+	hedge            hedgeState
 
 	confirmation     confirmationState
 	transferTarget   identity.ReplicaID
@@ -78,6 +80,7 @@ type follower struct {
 	confirmedRound uint64
 	isNeighbor     bool
 	sample         latencySample
+	held           heldAppend
 	marker         marker
 }
 
@@ -133,7 +136,10 @@ func (replica *Replica) updateFollowers() {
 		}
 	}
 	replica.leadership.followers = followers
-	replica.findNeighbors()
+	neighbors := replica.findNeighbors(replica.host.Node)
+	for _, follower := range followers {
+		follower.isNeighbor = slices.Contains(neighbors[:], follower.id.GetNode())
+	}
 }
 
 func (replica *Replica) recordFollowerResponse(message *Message) {
@@ -163,10 +169,11 @@ func (replica *Replica) sendAppend(raftMessage *raftpb.Message) {
 		if len(raftMessage.Entries) == 0 && !isLargeProbe && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
 			return
 		}
+		if replica.holdAppend(follower, raftMessage) {
+			return
+		}
 		follower.sentCommitIndex = min(raftMessage.GetCommit(), lastIndex)
-		if !replica.leadership.isPrompt(follower) {
-			message.flags = flagLazy
-		} else if follower.sample.index == 0 && lastIndex > follower.matchIndex {
+		if replica.leadership.isPrompt(follower) && follower.sample.index == 0 && lastIndex > follower.matchIndex {
 			follower.sample = latencySample{lastIndex, replica.host.Loop.GetMonotonicTime()}
 		}
 	}
@@ -194,6 +201,7 @@ func (replica *Replica) raiseUrgentIndex() {
 // sendHeartbeat sends one follower the message that a Raft tick would send to all.
 func (replica *Replica) sendHeartbeat(to identity.ReplicaID) {
 	if follower := replica.leadership.findFollower(to); follower != nil {
+		replica.releaseAppend(follower, 0)
 		replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)),
 			Term: new(replica.leadership.term), Commit: new(min(follower.matchIndex, replica.hardState.Commit))})
 	}
@@ -209,7 +217,7 @@ func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event livenes
 	switch event {
 	case liveness.EventDown:
 		replica.raft.ReportUnreachable(uint64(id))
-		replica.repeatConfirmation()
+		replica.promptAllFollowers()
 	case liveness.EventUp, liveness.EventRestarted:
 		replica.raft.ReportUnreachable(uint64(id))
 		follower.isVerified, follower.needsHeartbeat, follower.commitIndex = false, true, 0

@@ -7,9 +7,8 @@ import (
 )
 
 // A leader needs only two followers for a majority. It sends its appends and read confirmations
-// at once to two prompt followers. The other two get their appends lazily: with the next packet
-// that goes their way, or within transport.MaxLazyDelay. The prompt followers are the leader's
-// neighbors in the ring of the shard's voters, ordered by node ID:
+// at once to two prompt followers. The other two get their appends lazily (lazy.go). The prompt
+// followers are the leader's neighbors in the ring of the shard's voters, ordered by node ID:
 //
 //	1 ── 2 ── [3] ── 4 ── 5 ── (1)        leader 3: prompt 2 and 4, lazy 1 and 5
 //
@@ -79,32 +78,28 @@ func (replica *Replica) checkSample(follower *follower, now time.Duration) {
 	}
 }
 
-// findNeighbors marks the voters next to the leader in the ring of node IDs.
-func (replica *Replica) findNeighbors() {
-	var next, previous *follower
-	// Unsigned subtraction wraps, which closes the ring.
-	getDistance := func(follower *follower) identity.NodeID { return follower.id.GetNode() - replica.host.Node }
-	for _, follower := range replica.leadership.followers {
-		follower.isNeighbor = false
-		if !replica.state.Descriptor.FindReplica(follower.id.GetNode()).IsVoter() {
+// findNeighbors returns the voters next to node in the ring of node IDs. They are zero if there is none.
+func (replica *Replica) findNeighbors(node identity.NodeID) (neighbors [2]identity.NodeID) {
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if !peer.IsVoter() || peer.GetNode() == node {
 			continue
 		}
-		if next == nil || getDistance(follower) < getDistance(next) {
-			next = follower
+		// Unsigned subtraction wraps, which closes the ring.
+		if neighbors[0] == 0 || peer.GetNode()-node < neighbors[0]-node {
+			neighbors[0] = peer.GetNode()
 		}
-		if previous == nil || getDistance(follower) > getDistance(previous) {
-			previous = follower
+		if neighbors[1] == 0 || peer.GetNode()-node > neighbors[1]-node {
+			neighbors[1] = peer.GetNode()
 		}
 	}
-	if next != nil {
-		next.isNeighbor, previous.isNeighbor = true, true
-	}
+	return neighbors
 }
 
 // choosePromptFollowers decides, for one cycle, whether the neighbors are enough.
 func (replica *Replica) choosePromptFollowers() {
 	leadership := replica.leadership
-	isSteady := leadership.isReady && !leadership.isUrgent && leadership.urgentIndex < replica.state.AppliedIndex && leadership.transferTarget == 0
+	isSteady := leadership.isReady && !leadership.isUrgent && leadership.urgentIndex < replica.state.AppliedIndex && leadership.transferTarget == 0 &&
+		replica.host.Loop.GetMonotonicTime() >= leadership.hedge.endTime
 	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
 		return follower.isNeighbor && follower.isVerified && follower.matchIndex+maxPromptLagEntries >= replica.hardState.Commit &&
 			!replica.host.latencies.isSlow(follower.id.GetNode()) && replica.isLive(follower.id)

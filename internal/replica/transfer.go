@@ -30,6 +30,7 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	replica.host.stats.LeaderTransfers++
 	leadership.transferTarget = target.id
 	leadership.nextTransferTime = replica.host.Loop.GetMonotonicTime() + transferRetryInterval
+	replica.promptAllFollowers()
 	// A replica does not campaign before it has applied the membership changes that it knows of.
 	replica.sendHeartbeat(target.id)
 	replica.raft.TransferLeader(uint64(target.id))
@@ -46,7 +47,7 @@ func (replica *Replica) canSucceed(follower *follower) bool {
 	}
 	role := replica.state.Descriptor.FindReplica(follower.id.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
-		follower.isVerified && follower.matchIndex >= replica.leadership.tickCommitIndex &&
+		follower.isVerified && replica.leadership.isKeepingUp(follower) &&
 		monitor.CanLead(follower.id.GetNode())
 }
 

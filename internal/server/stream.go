@@ -129,7 +129,11 @@ func (stream *clientStream) queueResponse(call streamCall, response *pb.Response
 	if failure := stream.chargeRows(rowBytes); failure != nil {
 		rowBytes, response = 0, &pb.Response{Error: failure}
 	}
-	server.metrics.recordRequest(call.operation, response.Error, server.getUptime()-call.startTime)
+	latency := server.getUptime() - call.startTime
+	server.metrics.recordRequest(call.operation, response.Error, latency)
+	if stream.queuedCount == 0 && response.Error == nil {
+		server.loop.RecordLatency(latency)
+	}
 	// Under load, responses wait for the end of a read task or for the next cycle, to share a packet.
 	isTaskResult := call.isDirect && (response.Scan != nil || response.Get != nil)
 	mayWait := (isTaskResult || response.Write != nil) && server.loop.GetPacedInterval() != 0
@@ -205,7 +209,7 @@ func (stream *clientStream) sendResponses() error {
 
 		var err error
 		for index := 0; index < len(batches) && err == nil; index++ {
-			err = stream.grpcStream.SendMsg(batches[index].finishMessage(uint64(stream.server.loop.GetPacedInterval().Microseconds())))
+			err = stream.grpcStream.SendMsg(batches[index].finishMessage(uint64(stream.server.getBatchInterval().Microseconds())))
 		}
 		clear(batches)
 		stream.server.responseBudget.release(rowBytes)
@@ -213,6 +217,13 @@ func (stream *clientStream) sendResponses() error {
 			return err
 		}
 	}
+}
+
+// getBatchInterval returns the pause that clients are asked for. It grows twice as fast as the loop's
+// interval, because a request waits for it only once.
+func (server *Server) getBatchInterval() time.Duration {
+	interval := server.loop.GetPacedInterval()
+	return max(interval, 2*interval-server.config.CycleInterval)
 }
 
 func (stream *clientStream) close() {

@@ -20,12 +20,12 @@ const (
 )
 
 type maintenanceState struct {
-	nextSweepTime, nextRotationTime time.Duration
-	sweepCount                      uint64
-	compactions                     compactionState
-	isReclaiming                    bool
-	isDiskFull                      bool
-	diskUsage                       env.DiskUsage
+	nextSweepTime, nextRotationTime, nextTruncationTime time.Duration
+	sweepCount                                          uint64
+	compactions                                         compactionState
+	isReclaiming                                        bool
+	isDiskFull                                          bool
+	diskUsage                                           env.DiskUsage
 
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
@@ -122,9 +122,18 @@ func (store *Store) truncateLog() {
 	if logBytes <= limit && !isOld {
 		return
 	}
-	if now := store.options.Loop.GetMonotonicTime(); isOld && now >= store.maintenance.nextRotationTime {
-		store.maintenance.nextRotationTime = now + min(store.getErasureSlack()/2, 5*time.Second)
-		store.log.Rotate()
+	now, rotationInterval := store.options.Loop.GetMonotonicTime(), min(store.getErasureSlack()/2, 5*time.Second)
+	if isOld && now >= store.maintenance.nextRotationTime {
+		store.maintenance.nextRotationTime = now + rotationInterval
+		wasSingle := store.log.GetStats().SegmentCount == 1
+		// A segment that was just sealed has entries that lazy followers lack. It stays until a failure of
+		// the leader would have been detected, or the successor would have to send them snapshots.
+		if store.log.Rotate(); wasSingle && store.log.GetStats().SegmentCount > 1 {
+			store.maintenance.nextTruncationTime = now + min(rotationInterval*3/5, time.Second)
+		}
+	}
+	if logBytes <= limit && now < store.maintenance.nextTruncationTime {
+		return
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.

@@ -17,7 +17,7 @@ import (
 const MaxMessageBytes = 64 << 20
 
 // MaxLazyDelay is the longest time for which SendLazy holds a message.
-const MaxLazyDelay = 20 * time.Millisecond
+const MaxLazyDelay = 40 * time.Millisecond
 
 // Channel is an independent message queue to each peer, so that one kind of traffic cannot
 // starve another.

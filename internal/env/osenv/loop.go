@@ -19,6 +19,8 @@ type LoopStats struct {
 	CycleCount, PacedCycleCount uint64
 	// BusyTime is the wall time spent in cycles.
 	BusyTime time.Duration
+	// Interval is the current paced interval, or zero.
+	Interval time.Duration
 }
 
 // Loop is the production env.Loop. It also waits for sockets, so that a message from a peer
@@ -43,6 +45,7 @@ type Loop struct {
 	timers   env.TimerQueue
 	stats    LoopStats
 
+	stretcher                     stretcher
 	pacer                         pacer
 	cycleInterval, cycleStartTime time.Duration
 }
@@ -64,6 +67,9 @@ func (loop *Loop) SetCycleInterval(interval time.Duration) { loop.cycleInterval 
 // GetPacedInterval returns the current interval while the loop is paced, and otherwise zero.
 // It is safe for concurrent use.
 func (loop *Loop) GetPacedInterval() time.Duration { return time.Duration(loop.pacedInterval.Load()) }
+
+// RecordLatency adds a sample of the time that a request spends in the node. It is safe for concurrent use.
+func (loop *Loop) RecordLatency(latency time.Duration) { loop.stretcher.recordLatency(latency) }
 
 // GetWallTime implements env.Clock.
 func (loop *Loop) GetWallTime() time.Time { return time.Now() }
@@ -136,18 +142,18 @@ func (loop *Loop) Stop() {
 func (loop *Loop) waitForWork() {
 	var interval time.Duration
 	if loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now()) {
-		interval = loop.pacer.stretchInterval(loop.cycleInterval)
+		interval = loop.stretcher.stretchInterval(loop.cycleInterval)
 	} else if loop.poller.attachToRuntime() != nil {
 		interval = time.Millisecond // Without a spare file descriptor, the loop can only poll.
 	}
 	loop.pacedInterval.Store(int64(interval))
+	loop.stats.Interval = interval
 	if interval > 0 {
 		loop.poller.detachFromRuntime()
 		loop.stats.PacedCycleCount++
 		deadline := loop.cycleStartTime + interval
 		if delay := deadline - loop.GetMonotonicTime(); delay > 0 {
 			loop.poller.sleep(delay)
-			loop.pacer.recordWakeDelay(loop.GetMonotonicTime() - deadline)
 			loop.poller.collectEvents()
 			return
 		}
@@ -193,7 +199,9 @@ func (loop *Loop) runCycle() {
 	}
 	loop.runDeferred()
 	loop.stats.CycleCount++
-	loop.stats.BusyTime += loop.GetMonotonicTime() - startTime
+	duration := loop.GetMonotonicTime() - startTime
+	loop.stats.BusyTime += duration
+	loop.stretcher.recordCycle(duration)
 }
 
 func (loop *Loop) runDeferred() {

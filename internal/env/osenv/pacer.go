@@ -5,11 +5,6 @@ import (
 )
 
 const (
-	// While the machine is short of CPU, the interval grows to wakeDelayFactor times the mean delay
-	// of a wake-up, up to maxStretchedInterval.
-	wakeDelayFactor      = 3
-	maxStretchedInterval = 4 * time.Millisecond
-
 	// pacingPeriod is the time between two decisions.
 	pacingPeriod = time.Second
 	// probeWindow is the length of each half of a probe. Its first settlingTime is not counted,
@@ -24,6 +19,8 @@ const (
 	initialLossScore, lossScoreLimit, maxLossScore = 4, 3, 6
 	// periodsPerBackoffProbe spaces the probes at maxLossScore.
 	periodsPerBackoffProbe = 4
+	// periodsPerSteadyProbe spaces the probes at a score of zero. Their unpaced halves multiply the packets.
+	periodsPerSteadyProbe = 8
 )
 
 // pacingStage is a part of a period.
@@ -56,18 +53,6 @@ type pacer struct {
 	hasConcurrency bool
 	// arrivalCounts holds the requests of each probe stage in this period.
 	arrivalCounts [stageSteady]int
-	// wakeDelay is a moving average of how late a paced cycle starts.
-	wakeDelay time.Duration
-}
-
-// recordWakeDelay limits each sample, so that one pause does not stretch the interval.
-func (pacer *pacer) recordWakeDelay(delay time.Duration) {
-	const sampleCount = 512
-	pacer.wakeDelay += (min(delay, maxStretchedInterval) - pacer.wakeDelay) / sampleCount
-}
-
-func (pacer *pacer) stretchInterval(interval time.Duration) time.Duration {
-	return max(interval, min(wakeDelayFactor*pacer.wakeDelay, maxStretchedInterval))
 }
 
 func (pacer *pacer) countRequests(count int) {
@@ -100,7 +85,8 @@ func (pacer *pacer) startPeriod(period int64) {
 	isLoaded := pacer.periodRequestCount >= minPacedRequestCount && pacer.hasConcurrency
 	pacer.period, pacer.periodRequestCount, pacer.hasConcurrency = period, 0, false
 	pacer.arrivalCounts = [stageSteady]int{}
-	pacer.isProbing = isLoaded && (pacer.lossScore < maxLossScore || period%periodsPerBackoffProbe == 0)
+	pacer.isProbing = isLoaded && (pacer.lossScore < maxLossScore || period%periodsPerBackoffProbe == 0) &&
+		(pacer.lossScore > 0 || period%periodsPerSteadyProbe == 0)
 	if !isLoaded {
 		pacer.isSteadyPaced, pacer.lossScore = false, initialLossScore
 	}

@@ -43,12 +43,12 @@ func TestPacerFollowsTheKindOfLoad(t *testing.T) {
 		pacedRate, unpacedRate float64
 		minShare, maxShare     float64
 	}{
-		{"independent callers", 4000, 4000, 0.95, 0.961},
+		{"independent callers", 4000, 4000, 0.98, 0.996},
 		{"callers that wait for responses", 3000, 9000, 0, 0.011},
-		{"independent callers again", 4000, 4000, 0.95, 0.961},
+		{"independent callers again", 4000, 4000, 0.98, 0.996},
 		{"light load", 500, 500, 0, 0},
 	} {
-		model.measurePacedShare(12*time.Second, step.pacedRate, step.unpacedRate)
+		model.measurePacedShare(20*time.Second, step.pacedRate, step.unpacedRate)
 		actual := model.measurePacedShare(time.Minute, step.pacedRate, step.unpacedRate)
 		require.GreaterOrEqual(t, actual, step.minShare, step.name)
 		require.LessOrEqual(t, actual, step.maxShare, step.name)
@@ -64,18 +64,22 @@ func TestSequentialClientIsNeverDelayed(t *testing.T) {
 	}
 }
 
-func TestIntervalStretchesOnlyWhileWakeUpsAreLate(t *testing.T) {
-	var pacer pacer
-	recordDelays := func(count int, delay time.Duration) time.Duration {
+func TestIntervalStretchesOnlyWhileTheLoopIsBusyAndRequestsAreSlow(t *testing.T) {
+	var stretcher stretcher
+	interval := time.Millisecond
+	// A request waits for three intervals, and for otherDelay.
+	runCycles := func(count int, cycleTime, otherDelay time.Duration) time.Duration {
 		for range count {
-			pacer.recordWakeDelay(delay)
+			stretcher.recordCycle(cycleTime)
+			stretcher.recordLatency(3*interval + otherDelay)
+			interval = stretcher.stretchInterval(time.Millisecond)
 		}
-		return pacer.stretchInterval(time.Millisecond)
+		return interval
 	}
-	require.Equal(t, time.Millisecond, recordDelays(5000, 150*time.Microsecond))
-	require.Equal(t, time.Millisecond, recordDelays(1, time.Minute))
-	require.Equal(t, maxStretchedInterval, recordDelays(1000, 2*time.Millisecond))
-	require.Equal(t, time.Millisecond, recordDelays(2000, 150*time.Microsecond))
+	require.Equal(t, time.Millisecond, runCycles(5000, 200*time.Microsecond, 50*time.Millisecond), "a slow network")
+	require.Equal(t, maxStretchedInterval, runCycles(5000, 10*time.Millisecond, 50*time.Millisecond), "a saturated machine")
+	require.Equal(t, time.Millisecond, runCycles(5000, 900*time.Microsecond, 2*time.Millisecond), "a busy loop on a fast machine")
+	require.Equal(t, time.Millisecond, runCycles(1, time.Minute, time.Minute), "one pause")
 }
 
 func TestLoopServesPostsAndTimersInBothModes(t *testing.T) {

@@ -1,0 +1,37 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+func TestLazyFollowersGetMergedAppendsUntilANeighborIsLate(t *testing.T) {
+	const writeCount = 200
+	cluster := startTestClusterWithMemory(t, 5, 64<<20)
+	leader := cluster.waitForLeader()
+	neighbor, lazy := cluster.nodes[int(leader.id)%5], cluster.nodes[int(leader.id+1)%5]
+	appendCounts := map[identity.NodeID]int{}
+	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+		if message, _ := replica.DecodeMessage(payload); channel == transport.ChannelReplica && len(message.Raft.GetEntries()) > 0 {
+			appendCounts[to]++
+		}
+		return true
+	})
+	var commitTimestamp uint64
+	for range writeCount {
+		commitTimestamp = cluster.put("key", "value")
+	}
+	require.GreaterOrEqual(t, appendCounts[neighbor.id], writeCount)
+	require.Less(t, appendCounts[lazy.id], writeCount/2)
+	cluster.requireValueOnReplica(lazy, "key", commitTimestamp, "value")
+
+	cluster.world.RunFor(time.Second)
+	neighbor.process.Pause()
+	require.NotNil(t, cluster.sendRequest(leader, cluster.makePut("key", "hedged"), 35*time.Millisecond).GetWrite())
+}
