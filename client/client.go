@@ -61,6 +61,8 @@ type Client struct {
 	monitor    *monitor
 
 	pendingCalls, pendingBytes atomic.Int64
+	// overloadEndTime is overloadLifetime after the last refusal by a congested connection.
+	overloadEndTime atomic.Int64
 
 	sequenceMutex sync.Mutex
 	sequencer     routing.Sequencer

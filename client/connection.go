@@ -79,7 +79,7 @@ type connection struct {
 
 func newConnection(client *Client, node identity.NodeID, address string) *connection {
 	connection := &connection{client: client, node: node, address: address, wake: make(chan struct{}, 1)}
-	connection.congestionMessage = fmt.Sprintf("calls to node %d have waited over %v to be sent", node, maxQueueDelay)
+	connection.congestionMessage = fmt.Sprintf("over %d calls wait to be sent to node %d, during a lasting overload", initialWindowSize, node)
 	connection.lifetime, connection.cancel = context.WithCancel(client.lifetime)
 	return connection
 }
@@ -164,7 +164,9 @@ func (connection *connection) enqueue(call *call) error {
 		return err
 	}
 	// A silent node is not overloaded but failing, and its calls move to the next leader.
-	if now := call.attemptTime; connection.pending.isCongested(now) && call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
+	now, overloadEndTime := call.attemptTime, &connection.client.overloadEndTime
+	if connection.pending.isCongested(now, int64(now) < overloadEndTime.Load()) && call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
+		overloadEndTime.Store(int64(now + overloadLifetime))
 		connection.mutex.Unlock()
 		return errCongested
 	}

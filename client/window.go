@@ -7,12 +7,14 @@ const (
 	minWindowSize, initialWindowSize, maxWindowSize = 64, 4096, 16384
 	// responsesPerIncrease is how many responses that are not refusals widen the window by one.
 	responsesPerIncrease = 16
-	// maxQueueDelay is the wait for the window above which new calls are refused. It bounds the time
-	// that a backlog takes to drain after an overload.
+	// maxQueueDelay is the wait for the window above which a backlog is an overload.
 	maxQueueDelay = time.Second
 	// maxBacklogTime is how long a backlog may last before that limit applies. The backlog of a
 	// short outage drains without a refusal.
 	maxBacklogTime = 10 * time.Second
+	// overloadLifetime is how long after a refusal the client allows no connection such a backlog. That
+	// bounds the waits during an overload, and the time that it takes to drain.
+	overloadLifetime = 5 * time.Second
 )
 
 // sendWindow limits how far a connection sends beyond its highest answered tag. Later attempts wait
@@ -49,8 +51,8 @@ func (window *sendWindow) recordResponse(tag, unsentTag uint64, isOverloaded boo
 }
 
 // isCongested is called before each call is added. It reports whether more than initialWindowSize
-// calls have been unsent for maxBacklogTime, and the oldest of them for maxQueueDelay.
-func (pending *pendingCalls) isCongested(now time.Duration) bool {
+// calls are unsent and, unless isOverloaded is set, have been for maxBacklogTime, the oldest for maxQueueDelay.
+func (pending *pendingCalls) isCongested(now time.Duration, isOverloaded bool) bool {
 	if pending.getUnsentCount() <= initialWindowSize {
 		pending.window.backlogStartTime = now
 		return false
@@ -58,5 +60,5 @@ func (pending *pendingCalls) isCongested(now time.Duration) bool {
 	hasOldCall := func(queue *callQueue) bool {
 		return len(queue.calls) > 0 && now-queue.calls[0].attemptTime > maxQueueDelay
 	}
-	return now-pending.window.backlogStartTime > maxBacklogTime && (hasOldCall(&pending.firstAttempts) || hasOldCall(&pending.retries))
+	return isOverloaded || now-pending.window.backlogStartTime > maxBacklogTime && (hasOldCall(&pending.firstAttempts) || hasOldCall(&pending.retries))
 }

@@ -36,8 +36,9 @@ func TestSendWindowFollowsTheHighestAnsweredTag(t *testing.T) {
 		return count
 	}
 	require.Equal(t, initialWindowSize, countSendable())
-	require.False(t, pending.isCongested(maxBacklogTime))
-	require.True(t, pending.isCongested(maxBacklogTime+1))
+	require.False(t, pending.isCongested(maxBacklogTime, false))
+	require.True(t, pending.isCongested(0, true))
+	require.True(t, pending.isCongested(maxBacklogTime+1, false))
 	pending.removeSent(9)
 	require.Equal(t, 10, countSendable(), "the nine stalled calls do not hold the window")
 
