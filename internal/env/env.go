@@ -103,6 +103,8 @@ type File interface {
 	// StartWriteback waits for the previous writeback, and starts one of the unwritten data, so
 	// that a later sync of any file has little to wait for. It makes nothing durable.
 	StartWriteback() error
+	// StartReadahead asks the disk for a range that ReadAt will soon need. It may do nothing.
+	StartReadahead(offset, length int64)
 	Truncate(size int64) error
 	GetSize() (int64, error)
 }

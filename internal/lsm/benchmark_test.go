@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +19,7 @@ import (
 type loadedTree struct {
 	*fixture
 	bufferBytes int64
+	fanIn       int
 	clock       hlc.Timestamp
 }
 
@@ -37,7 +36,7 @@ func (tree *loadedTree) putRow(key, value []byte) {
 	tree.clock++
 	if tree.Put(key, value, tree.clock, tombstone.RequestID{}); tree.engine.GetBufferBytes() > tree.bufferBytes {
 		tree.publishCheckpoint(0)
-		if compaction := tree.PlanCompaction(PlanOptions{}); compaction != nil {
+		if compaction := tree.PlanCompaction(PlanOptions{FanIn: tree.fanIn}); compaction != nil {
 			require.NoError(tree.t, compaction.Run())
 		}
 	}
@@ -160,35 +159,4 @@ func BenchmarkKeyWithManyVersions(b *testing.B) {
 			tree.scanPage(keyspan.Span{}, true, 50)
 		}
 	})
-}
-
-// BenchmarkColdPages reads random channels of 2.2 GiB of rows with 32 MiB each of write buffer and block
-// cache. Run it with -benchtime 1x. The operating system's page cache serves the block reads.
-func BenchmarkColdPages(b *testing.B) {
-	const channelCount, rowCount, pageCount = 20_000, 10_700_000, 50_000
-	tree, random := newLoadedTree(b, 32<<20, 32<<20), rand.New(rand.NewPCG(*benchmarkSeed, 0))
-	var value []byte
-	for sequence := range rowCount {
-		value = appendMessage(value[:0], random, 200)
-		tree.putRow(makeChannelKey(random.IntN(channelCount), sequence), value)
-	}
-	var latencies []float64
-	for b.Loop() {
-		for range pageCount {
-			span := makeChannelSpan(random.IntN(channelCount))
-			latencies = append(latencies, measureMeanNanoseconds(1, func() { tree.scanPage(span, true, 50) }))
-		}
-	}
-	slices.Sort(latencies)
-	runtime.GC()
-	runtime.GC() // The second collection empties the pools.
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	stats := tree.engine.GetStats()
-	b.ReportMetric(latencies[len(latencies)/2], "p50-ns/page")
-	b.ReportMetric(latencies[len(latencies)*99/100], "p99-ns/page")
-	b.ReportMetric(float64(stats.CacheMissCount)/float64(len(latencies)), "block-reads/page")
-	b.ReportMetric(float64(stats.TableCount), "tables")
-	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-heap-MiB")
-	b.ReportMetric(float64((stats.BufferBytes+stats.CacheBytes)>>20), "accounted-MiB")
 }

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -10,8 +11,7 @@ import (
 )
 
 const (
-	// fanIn is the number of tables of one size that are merged into one.
-	fanIn = 4
+	defaultFanIn = 4
 	// Tables are rewritten for space once this fraction of their bytes is garbage.
 	maxGarbageFraction, maxToleratedGarbageFraction = 0.3, 0.5
 
@@ -20,7 +20,7 @@ const (
 	longLivedDuration = 30 * time.Minute
 
 	// An erasure compaction precedes the merging of up to this many tables.
-	erasurePriority = 4 * fanIn
+	erasurePriority = 4 * defaultFanIn
 )
 
 // PlanOptions guides PlanCompaction.
@@ -29,6 +29,9 @@ type PlanOptions struct {
 	EraseThrough hlc.Timestamp
 	// ToleratesGarbage trades space for less rewriting.
 	ToleratesGarbage bool
+	// FanIn is the number of tables of one size that are merged into one, or zero for the default.
+	// A higher one writes less, and makes cold reads slower. Only benchmarks set it: see journal/cold-reads.md.
+	FanIn int
 }
 
 // Compaction is a plan to merge some of a tree's tables. It pins nothing, and may be discarded.
@@ -77,12 +80,13 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	}
 	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxToleratedGarbageFraction ||
 		fraction >= maxGarbageFraction && !options.ToleratesGarbage {
-		return oldTables, fanIn * fraction / maxGarbageFraction
+		return oldTables, defaultFanIn * fraction / maxGarbageFraction
 	}
 	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.
 	var newerBytes int64
+	fanIn := cmp.Or(options.FanIn, defaultFanIn)
 	for index, live := range slices.Backward(current.tables) {
-		if len(current.tables)-index >= fanIn && (fanIn-1)*live.spanBytes <= newerBytes+newerBytes/4 {
+		if len(current.tables)-index >= fanIn && int64(fanIn-1)*live.spanBytes <= newerBytes+newerBytes/4 {
 			inputs = current.tables[index:]
 		}
 		newerBytes += live.spanBytes

@@ -168,6 +168,11 @@ func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 	return builder.writer.Add(entry)
 }
 
+// mayCopyFrom is false before the first entry, and if source's blocks should be compressed harder.
+func (builder *tableBuilder) mayCopyFrom(source *table.Table) bool {
+	return builder.writer != nil && (!builder.isLongLived || source.MaxTimestamp >= source.MinTimestamp.Add(longLivedDuration))
+}
+
 // finishTable makes the table durable and returns it, or nothing if it has no entry.
 func (builder *tableBuilder) finishTable() (_ []liveTable, err error) {
 	if builder.file == nil {
@@ -187,7 +192,13 @@ func (builder *tableBuilder) buildTable(filter *garbageFilter, isCancelled func(
 		if entry == nil {
 			break
 		}
-		if err = builder.addEntry(entry); isCancelled() {
+		if whole, isFound := filter.findWholeBlock(); isFound && builder.mayCopyFrom(whole.GetTable()) && filter.keepBlock(whole) {
+			err = builder.writer.AddBlock(whole)
+			builder.engine.copiedBlockCount.Add(1)
+		} else {
+			err = builder.addEntry(entry)
+		}
+		if isCancelled() {
 			err = ErrClosed
 		}
 	}

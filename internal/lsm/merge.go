@@ -143,16 +143,19 @@ func (merger *merger) nextEntry() *table.Entry {
 			return nil
 		}
 		first := &merger.sources[0]
-		if merger.hasUniformCutoff {
-			if !tombstone.CoversVersion(merger.uniformCutoff, first.entry.Timestamp) {
-				return first.entry
-			}
-		} else if !merger.tombstones.IsHidden(first.entry.Key, first.entry.Timestamp) {
+		if !merger.isHidden(first.entry) {
 			return first.entry
 		}
 		cutoff := merger.tombstones.Seek(first.entry.Key)
 		first.cursor.SkipHidden(merger.tombstones.GetInterval(), cutoff)
 	}
+}
+
+func (merger *merger) isHidden(entry *table.Entry) bool {
+	if merger.hasUniformCutoff {
+		return tombstone.CoversVersion(merger.uniformCutoff, entry.Timestamp)
+	}
+	return merger.tombstones.IsHidden(entry.Key, entry.Timestamp)
 }
 
 // close returns the first error of any source.
@@ -189,16 +192,41 @@ func openGarbageFilter(input mergeInput, otherTables []liveTable) *garbageFilter
 
 func (filter *garbageFilter) nextEntry() *table.Entry {
 	for {
-		entry := filter.merger.nextEntry()
-		if entry == nil || entry.Timestamp > filter.threshold {
-			return entry
-		}
-		if filter.isShadowing && bytes.Equal(entry.Key, filter.key) {
-			continue
-		}
-		filter.key, filter.isShadowing = append(filter.key[:0], entry.Key...), true
-		if !entry.IsDelete || entry.Timestamp >= filter.otherMinTimestamp {
+		if entry := filter.merger.nextEntry(); entry == nil || filter.keepEntry(entry) {
 			return entry
 		}
 	}
+}
+
+// keepEntry takes the entries that no tombstone hides, in order, and reports whether entry is needed.
+func (filter *garbageFilter) keepEntry(entry *table.Entry) bool {
+	if entry.Timestamp > filter.threshold {
+		return true
+	}
+	if filter.isShadowing && bytes.Equal(entry.Key, filter.key) {
+		return false
+	}
+	filter.key, filter.isShadowing = append(filter.key[:0], entry.Key...), true
+	return !entry.IsDelete || entry.Timestamp >= filter.otherMinTimestamp
+}
+
+// findWholeBlock succeeds if the last entry starts a table's block that no other source interleaves with.
+func (filter *garbageFilter) findWholeBlock() (whole table.WholeBlock, isFound bool) {
+	if cursor, isTable := filter.sources[0].cursor.(*table.Cursor); isTable {
+		whole, isFound = cursor.GetWholeBlock()
+	}
+	return whole, isFound && (len(filter.sources) == 1 || bytes.Compare(whole.GetLastKey(), filter.sources[1].entry.Key) < 0)
+}
+
+// keepBlock reports whether the rest of whole is needed too. If so, the caller must move its cursor past it.
+func (filter *garbageFilter) keepBlock(whole table.WholeBlock) bool {
+	for entry := range whole.ListEntries(1) {
+		if filter.isHidden(entry) || !filter.keepEntry(entry) {
+			// This restores the state after the block's first entry.
+			filter.isShadowing = false
+			filter.keepEntry(filter.sources[0].entry)
+			return false
+		}
+	}
+	return true
 }

@@ -307,6 +307,7 @@ func BenchmarkMessaging(b *testing.B) {
 	flushedBytes := float64(stats.FlushedBytes - startStats.FlushedBytes)
 	b.ReportMetric(flushedBytes/float64(counters.rowCount), "flushed-B/row")
 	b.ReportMetric(1+float64(stats.CompactedBytes-startStats.CompactedBytes)/flushedBytes, "write-amplification")
+	b.ReportMetric(float64(stats.CopiedBlockCount-startStats.CopiedBlockCount)/float64(stats.CompactedBytes-startStats.CompactedBytes)*(1<<20), "copied-blocks/MiB")
 	b.ReportMetric(float64(stats.TableCount)/shardCount, "tables/shard")
 	b.ReportMetric(float64(stats.CacheMissCount-startStats.CacheMissCount)/float64(counters.scanCount), "block-reads/scan")
 	finalBytes, retainedBytes := node.measureRetainedBytes()

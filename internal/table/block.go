@@ -22,7 +22,8 @@ import (
 const (
 	encodingRaw       = 0
 	encodingMinLZ     = 1
-	blockTrailerBytes = 5
+	checksumBytes     = 4
+	blockTrailerBytes = 1 + checksumBytes
 
 	blockHandleBytes = 12
 	filterBitsPerKey = 10
@@ -64,12 +65,17 @@ func appendStoredBlock(destination, records []byte, offset int64, compression Co
 	} else {
 		destination = append(append(destination, records...), encodingRaw)
 	}
+	return appendChecksum(destination, start, offset)
+}
+
+// appendChecksum ends the stored block that is at start in destination, and at offset in the file.
+func appendChecksum(destination []byte, start int, offset int64) []byte {
 	return binary.LittleEndian.AppendUint32(destination, crc32.Update(uint32(offset), checksumTable, destination[start:]))
 }
 
 // decodeStoredBlock verifies stored and returns its records, in destination if they fit.
 func decodeStoredBlock(destination, stored []byte, offset int64) ([]byte, error) {
-	checked := stored[:len(stored)-4]
+	checked := stored[:len(stored)-checksumBytes]
 	expected, actual := binary.LittleEndian.Uint32(stored[len(checked):]), crc32.Update(uint32(offset), checksumTable, checked)
 	if expected != actual {
 		return nil, fmt.Errorf("checksum mismatch: expected %#08x, actual %#08x", expected, actual)

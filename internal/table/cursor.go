@@ -13,6 +13,8 @@ const (
 	bulkWindowBytes = 256 << 10
 	// prefetchBytes is how far ahead of a cursor a cached block's records are prefetched.
 	prefetchBytes = 1024
+	// readaheadBlockCount blocks hold a page of 50 messages.
+	readaheadBlockCount = 3
 )
 
 // Mode selects how a cursor reads.
@@ -82,6 +84,8 @@ type Cursor struct {
 
 	reader, bulkReader blockReader
 	bulkBlock          *block
+	// bulkReference is the index record of bulkBlock.
+	bulkReference Entry
 }
 
 // Open positions a closed cursor before the first entry of span, in the mode's direction.
@@ -92,9 +96,60 @@ func (cursor *Cursor) Open(table *Table, span keyspan.Span, mode Mode) {
 	}
 }
 
-// SeekTogether moves cursors that were just opened down their cached blocks, level by level, so that
-// their CPU cache misses overlap. It ignores closed cursors. Calling it is optional.
+// SeekTogether moves cursors that were just opened down their tables, level by level, so that their
+// CPU cache misses and their disk reads overlap. It ignores closed cursors. Calling it is optional.
 func SeekTogether(cursors []Cursor) {
+	for {
+		descendCachedBlocks(cursors)
+		isWaiting := false
+		for index := range cursors {
+			if cursors[index].needsFileRead() {
+				cursors[index].startReadahead()
+				isWaiting = true
+			}
+		}
+		if !isWaiting {
+			return
+		}
+		for index := range cursors {
+			if cursors[index].needsFileRead() {
+				cursors[index].enterNextBlock()
+			}
+		}
+	}
+}
+
+// needsFileRead reports whether a scan's first data block lies under an uncached child. A get is
+// left alone, because its filters and timestamps mostly make the read unnecessary.
+func (cursor *Cursor) needsFileRead() bool {
+	if len(cursor.path) == 0 || cursor.leaf.block != nil || cursor.mode == ModeGet {
+		return false
+	}
+	parent := &cursor.path[len(cursor.path)-1]
+	return parent.low < parent.high && !cursor.isChildHidden(parent.block, parent.peekIndex(cursor.mode == ModeReverse))
+}
+
+// startReadahead requests the next child, and the data blocks of the span that follow it, up to readaheadBlockCount.
+func (cursor *Cursor) startReadahead() {
+	parent, count := &cursor.path[len(cursor.path)-1], 1
+	if len(cursor.path) == cursor.table.height {
+		count = min(readaheadBlockCount, parent.high-parent.low)
+	}
+	firstIndex := parent.low
+	if cursor.mode == ModeReverse {
+		firstIndex = parent.high - count
+	}
+	first, last := parent.getChildHandle(firstIndex), parent.getChildHandle(firstIndex+count-1)
+	cursor.table.store.files.startReadahead(cursor.table.Number, first.offset, last.offset+last.length-first.offset)
+}
+
+func (current *block) getChildHandle(index int) blockHandle {
+	var reference Entry
+	reference.DecodeRecord(current.getRecord(index))
+	return decodeBlockHandle(reference.Value)
+}
+
+func descendCachedBlocks(cursors []Cursor) {
 	for isDescending := true; isDescending; {
 		isDescending = false
 		for index := range cursors {
@@ -142,7 +197,7 @@ func (cursor *Cursor) Close() {
 	cursor.path, cursor.reader.window, cursor.bulkReader.window = cursor.path[:0], cursor.reader.window[:0], cursor.bulkReader.window[:0]
 	cursor.leaf, cursor.entry.Key, cursor.entry.Value, cursor.table, cursor.err = blockRange{}, nil, nil, nil, nil
 	cursor.hiddenCutoff, cursor.hiddenInterval, cursor.span, cursor.descent = 0, keyspan.Span{}, keyspan.Span{}, descent{}
-	cursor.isStreaming = false
+	cursor.isStreaming, cursor.bulkReference.Key, cursor.bulkReference.Value = false, nil, nil
 }
 
 // GetError returns the error that ended the iteration, if any.
@@ -280,9 +335,7 @@ func (cursor *Cursor) enterNextBlock() bool {
 }
 
 func (cursor *Cursor) readChild(parent *block, index int) (*block, error) {
-	var reference Entry
-	reference.DecodeRecord(parent.getRecord(index))
-	handle, isIndex := decodeBlockHandle(reference.Value), len(cursor.path) < cursor.table.height
+	handle, isIndex := parent.getChildHandle(index), len(cursor.path) < cursor.table.height
 	if cursor.mode == ModeBulk && !isIndex {
 		if cursor.bulkBlock == nil {
 			cursor.bulkBlock = &block{}
@@ -290,6 +343,7 @@ func (cursor *Cursor) readChild(parent *block, index int) (*block, error) {
 		if err := cursor.bulkReader.fillBlock(cursor.bulkBlock, cursor.table, handle, false, bulkWindowBytes); err != nil {
 			return nil, err
 		}
+		cursor.bulkReference.DecodeRecord(parent.getRecord(index))
 		return cursor.bulkBlock, nil
 	}
 	child, err := cursor.reader.readBlock(cursor.table, handle, isIndex)

@@ -126,6 +126,13 @@ func (cache *fileCache) readAt(number Number, destination []byte, offset int64) 
 	}
 }
 
+func (cache *fileCache) startReadahead(number Number, offset, length int64) {
+	if file, err := cache.acquireFile(number); err == nil { // The read reports the error.
+		file.StartReadahead(offset, length)
+		cache.releaseFile(file)
+	}
+}
+
 func (cache *fileCache) getSize(number Number) (int64, error) {
 	file, err := cache.acquireFile(number)
 	if err != nil {

@@ -175,7 +175,7 @@ func (reader *blockReader) fillBlock(destination *block, table *Table, handle bl
 			return err
 		}
 	}
-	if destination.data, err = decodeStoredBlock(destination.data, reader.window[handle.offset-reader.windowOffset:][:handle.length], handle.offset); err == nil {
+	if destination.data, err = decodeStoredBlock(destination.data, reader.getStoredBlock(handle), handle.offset); err == nil {
 		err = destination.findOffsets(reader.offsets[:0], isIndex)
 		reader.offsets = destination.offsets
 	}
@@ -183,6 +183,11 @@ func (reader *blockReader) fillBlock(destination *block, table *Table, handle bl
 		return makeCorruptionError(table.Number, "block at offset %d: %v", handle.offset, err)
 	}
 	return nil
+}
+
+// getStoredBlock returns a block that is within the window.
+func (reader *blockReader) getStoredBlock(handle blockHandle) []byte {
+	return reader.window[handle.offset-reader.windowOffset:][:handle.length]
 }
 
 // readBlock returns a new block, ready to be cached.

@@ -91,27 +91,37 @@ func (writer *Writer) Add(entry *Entry) error {
 
 // finishBlock stores the level's block, and adds it to the level above.
 func (writer *Writer) finishBlock(level int) {
-	builder, parent := &writer.levels[level], &writer.levels[level+1]
+	builder := &writer.levels[level]
 	var valueBuffer [512]byte
 	entry := Entry{Key: GetRecordKey(builder.records[builder.lastOffset:]), Timestamp: builder.maxTimestamp}
 	entry.Value = writer.storeBlock(builder.records).appendTo(valueBuffer[:0])
 	if level == 0 {
 		entry.Value, writer.hashes = appendFilter(entry.Value, writer.hashes), writer.hashes[:0]
 	}
-	if parent.count >= minIndexRecordCount && !parent.hasRoom(&entry) {
-		writer.finishBlock(level + 1)
-	}
-	parent.addRecord(&entry)
-	writer.height = max(writer.height, level+1)
+	writer.addReference(level, &entry)
 	*builder = blockBuilder{records: builder.records[:0]}
 }
 
-func (writer *Writer) storeBlock(records []byte) blockHandle {
+// addReference adds the index record of a stored block of level to the level above.
+func (writer *Writer) addReference(level int, reference *Entry) {
+	parent := &writer.levels[level+1]
+	if parent.count >= minIndexRecordCount && !parent.hasRoom(reference) {
+		writer.finishBlock(level + 1)
+	}
+	parent.addRecord(reference)
+	writer.height = max(writer.height, level+1)
+}
+
+// beginBlock returns the position of the next block in pending, and in the file.
+func (writer *Writer) beginBlock() (start int, offset int64) {
 	if len(writer.pending) >= writeBufferBytes {
 		writer.writePending()
 	}
-	start := len(writer.pending)
-	offset := writer.writtenBytes + int64(start)
+	return len(writer.pending), writer.writtenBytes + int64(len(writer.pending))
+}
+
+func (writer *Writer) storeBlock(records []byte) blockHandle {
+	start, offset := writer.beginBlock()
 	writer.pending = appendStoredBlock(writer.pending, records, offset, writer.compression)
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
@@ -160,7 +170,9 @@ func (writer *Writer) Finish() (*Table, error) {
 
 func (writer *Writer) writeEnd() {
 	for level := 0; level < max(writer.height, 1); level++ {
-		writer.finishBlock(level)
+		if writer.levels[level].count > 0 {
+			writer.finishBlock(level)
+		}
 	}
 	var samples []byte
 	for _, sample := range writer.collector.Samples {

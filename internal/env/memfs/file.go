@@ -173,3 +173,6 @@ func (handle *file) Close() error {
 
 // StartWriteback does nothing: Crash already keeps any part of the unsynced data.
 func (*file) StartWriteback() error { return nil }
+
+// StartReadahead does nothing.
+func (*file) StartReadahead(int64, int64) {}

@@ -30,3 +30,8 @@ func (handle file) StartWriteback() error {
 	}
 	return nil
 }
+
+// StartReadahead implements env.File.
+func (handle file) StartReadahead(offset, length int64) {
+	_ = unix.Fadvise(int(handle.Fd()), offset, length, unix.FADV_WILLNEED) // The read reports any error.
+}
