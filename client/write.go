@@ -61,6 +61,7 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
+	write.HomePosition = write.FindHomePosition()
 	call, err := client.newCall(ctx, &pb.Request{Write: &write}, keyspan.Span{Start: write.GetHomeKey()})
 	if err != nil {
 		done(WriteResult{}, err)

@@ -437,7 +437,10 @@ type WriteRequest struct {
 	Cutoff       uint64        `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	Precondition *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// Optional details of the range deletes.
-	Purge         *PurgeOptions `protobuf:"bytes,7,opt,name=purge,proto3" json:"purge,omitempty"`
+	Purge *PurgeOptions `protobuf:"bytes,7,opt,name=purge,proto3" json:"purge,omitempty"`
+	// If not zero, the position in mutations, from 1, of the key whose shard decides a write without a
+	// precondition or range deletes. Reads on that shard do not wait for the write. A retry must repeat it.
+	HomePosition  uint32 `protobuf:"varint,8,opt,name=home_position,json=homePosition,proto3" json:"home_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +522,13 @@ func (x *WriteRequest) GetPurge() *PurgeOptions {
 		return x.Purge
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetHomePosition() uint32 {
+	if x != nil {
+		return x.HomePosition
+	}
+	return 0
 }
 
 // PurgeOptions describes the range deletes of one write.
@@ -1869,7 +1879,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
-	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\"\xe9\x02\n" +
+	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\"\x8e\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -1877,7 +1887,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rrange_deletes\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\frangeDeletes\x12\x16\n" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
-	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\"a\n" +
+	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\"a\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +

@@ -280,6 +280,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HomePosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomePosition))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Purge != nil {
 		size, err := m.Purge.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1676,6 +1681,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 		l = m.Purge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HomePosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomePosition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2878,6 +2886,25 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomePosition", wireType)
+			}
+			m.HomePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomePosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6391,6 +6418,25 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomePosition", wireType)
+			}
+			m.HomePosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HomePosition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -74,10 +74,13 @@ func (replica *ReplicaDescriptor) IsVoter() bool {
 }
 
 // GetHomeKey returns the key whose shard deduplicates and decides the write: the precondition's
-// key, or else the lowest key of the batch.
+// key, that at HomePosition, or else the lowest key of the batch.
 func (request *WriteRequest) GetHomeKey() []byte {
 	if request.Precondition != nil {
 		return request.Precondition.Key
+	}
+	if position := int(request.HomePosition); position > 0 && position <= len(request.Mutations) && len(request.RangeDeletes) == 0 {
+		return request.Mutations[position-1].Key
 	}
 	var lowest []byte
 	for index, mutation := range request.Mutations {
@@ -91,4 +94,19 @@ func (request *WriteRequest) GetHomeKey() []byte {
 		}
 	}
 	return lowest
+}
+
+// FindHomePosition returns the best HomePosition: that of the largest put, or zero if there is no
+// choice. A write that crosses shards logs the other shards' values twice, and delays their reads.
+func (request *WriteRequest) FindHomePosition() (position uint32) {
+	if request.Precondition != nil || len(request.RangeDeletes) > 0 || len(request.Mutations) < 2 {
+		return 0
+	}
+	largestBytes := 0
+	for index, mutation := range request.Mutations {
+		if len(mutation.GetValue()) > largestBytes {
+			position, largestBytes = uint32(index+1), len(mutation.Value)
+		}
+	}
+	return position
 }

@@ -80,6 +80,9 @@ func (request *WriteRequest) Validate() *Error {
 	if key := findDuplicateKey(request.Mutations); key != nil {
 		return newInvalidError("mutations has the key %s more than once", quoteKey(key))
 	}
+	if int64(request.HomePosition) > int64(len(request.Mutations)) {
+		return newInvalidError("home_position is %d, expected at most %d, the number of mutations", request.HomePosition, len(request.Mutations))
+	}
 	if failure := request.validateRangeDeletes(); failure != nil {
 		return failure
 	}

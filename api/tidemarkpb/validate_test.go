@@ -35,6 +35,7 @@ func TestValidateRefusesAndNamesTheParameter(t *testing.T) {
 		"value has 1 bytes, but delete is set":                     {Mutations: []*Mutation{{Key: key, Value: key, Delete: true}}},
 		`the key "0007" more than once`:                            {Mutations: append(newPuts(20, 1), &Mutation{Key: []byte("0007"), Delete: true})},
 		`range_deletes[1] is empty or inverted: start "b"`:         {RangeDeletes: []*Span{spans[0], newTestSpan("b", "a")}},
+		"home_position is 2, expected at most 1":                   {Mutations: puts, HomePosition: 2},
 		"range_deletes[0] is empty or inverted":                    {RangeDeletes: []*Span{newTestSpan("a", "a")}},
 		"range_deletes[0].start is empty; set unbounded_start":     {RangeDeletes: []*Span{{}}},
 		"range_deletes[0].end is empty; set unbounded_end":         {RangeDeletes: []*Span{newTestSpan("a", "")}},

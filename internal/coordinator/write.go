@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -34,11 +35,12 @@ func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Resp
 	write := &pb.WriteRequest{
 		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence,
 		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
-		Precondition: original.Precondition, Purge: original.Purge,
+		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition,
 	}
 	if original.Id == nil {
 		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: uint64(coordinator.options.Clock.GetPhysicalTime())}
 		write.Id.Sequence, write.LowestUnansweredSequence = coordinator.sequencer.Issue()
+		write.HomePosition = cmp.Or(write.HomePosition, write.FindHomePosition())
 	}
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Write: write}}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -14,9 +15,9 @@ var errMalformedPlainWrite = errors.New("plain write has a length or integer tha
 
 // plainWrite is an encoded write that has only puts and point deletes. Apply reads it in place.
 type plainWrite struct {
-	id               tombstone.RequestID
-	lowestUnanswered uint64
-	mutations        []byte
+	id                             tombstone.RequestID
+	lowestUnanswered, homePosition uint64
+	mutations                      []byte
 }
 
 // mutation aliases the entry that it was read from.
@@ -30,6 +31,9 @@ func appendPlainWrite(buffer []byte, request *pb.WriteRequest) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, request.Id.GetTimestamp())
 	buffer = binary.AppendUvarint(buffer, request.Id.GetSequence())
 	buffer = binary.AppendUvarint(buffer, request.LowestUnansweredSequence)
+	if request.HomePosition != 0 { // No key has the length zero.
+		buffer = binary.AppendUvarint(append(buffer, 0), uint64(request.HomePosition))
+	}
 	for _, mutation := range request.Mutations {
 		buffer = binary.AppendUvarint(buffer, uint64(len(mutation.Key)))
 		buffer = append(buffer, mutation.Key...)
@@ -51,6 +55,9 @@ func readPlainWrite(body []byte) (write plainWrite, isValid bool) {
 	write.id.Timestamp = hlc.Timestamp(binary.LittleEndian.Uint64(body[8:]))
 	if write.id.Sequence, body, isValid = cutUvarint(body[16:]); isValid {
 		write.lowestUnanswered, write.mutations, isValid = cutUvarint(body)
+	}
+	if isValid && len(write.mutations) > 0 && write.mutations[0] == 0 {
+		write.homePosition, write.mutations, isValid = cutUvarint(write.mutations[1:])
 	}
 	return write, isValid
 }
@@ -78,19 +85,27 @@ func cutMutation(data []byte) (first mutation, rest []byte, isValid bool) {
 	return first, data[valueTag-1:], true
 }
 
+// decodePlainWrite returns a write that does not alias body.
 func decodePlainWrite(body []byte) (*pb.WriteRequest, error) {
 	write, isValid := readPlainWrite(body)
+	count := 0
+	for remaining := write.mutations; isValid && len(remaining) > 0; count++ {
+		_, remaining, isValid = cutMutation(remaining)
+	}
+	if !isValid || write.homePosition > uint64(count) {
+		return nil, errMalformedPlainWrite
+	}
 	request := &pb.WriteRequest{
 		Id:                       &pb.RequestId{ClientId: write.id.ClientID, Sequence: write.id.Sequence, Timestamp: uint64(write.id.Timestamp)},
-		LowestUnansweredSequence: write.lowestUnanswered,
+		LowestUnansweredSequence: write.lowestUnanswered, HomePosition: uint32(write.homePosition), Mutations: make([]*pb.Mutation, count),
 	}
-	for remaining := write.mutations; isValid && len(remaining) > 0; {
+	mutations, remaining := make([]pb.Mutation, count), bytes.Clone(write.mutations)
+	for index := range mutations {
 		var next mutation
-		next, remaining, isValid = cutMutation(remaining)
-		request.Mutations = append(request.Mutations, &pb.Mutation{Key: bytes.Clone(next.key), Value: bytes.Clone(next.value), Delete: next.isDelete})
-	}
-	if !isValid {
-		return nil, errMalformedPlainWrite
+		next, remaining, _ = cutMutation(remaining)
+		decoded := &mutations[index]
+		decoded.Key, decoded.Value, decoded.Delete = slices.Clip(next.key), slices.Clip(next.value), next.isDelete
+		request.Mutations[index] = decoded
 	}
 	return request, nil
 }

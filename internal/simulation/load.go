@@ -211,6 +211,7 @@ func (cluster *cluster) drawWrite() *pb.WriteRequest {
 		}
 		write.Mutations = append(write.Mutations, mutation)
 	}
+	write.HomePosition = uint32(random.IntN(mutationCount + 1))
 	if random.IntN(8) == 0 {
 		write.Precondition = &pb.Precondition{Key: cluster.drawKey(), IfAbsent: true}
 		if key, commit := cluster.drawRecentPut(); key != nil && random.IntN(3) > 0 {
