@@ -131,12 +131,16 @@ func (replica *Replica) takeApplyJob() applyJob {
 			return applyJob{}
 		}
 	}
-	job := applyJob{replica: replica, entries: queue[:count:count], needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
-	for _, entry := range job.entries {
-		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
-		job.byteCount += len(entry.Data)
+	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
+	for index := 0; index < count; index++ {
+		header, _ := shard.ReadEntryHeader(queue[index]) // recordEntries has checked it.
 		job.mayBlock = job.mayBlock || header.MayBlock
+		// Raft's limit counts compressed bytes.
+		if job.byteCount += header.CommandBytes; job.byteCount >= maxApplyingBytes {
+			count = index + 1
+		}
 	}
+	job.entries = queue[:count:count]
 	if replica.apply.queue = queue[count:]; count == len(queue) {
 		replica.apply.queue = nil
 	}

@@ -43,8 +43,14 @@ type Outcome struct {
 func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
 	machine.tree.SetExpectsReads(needsResults) // Only a leader needs results, and it serves the reads.
 	var outcome Outcome
+	scratch := scratchBuffers.Get().(*[]byte)
+	defer scratchBuffers.Put(scratch)
 	for position, entry := range entries {
-		header, commands, err := openEntry(entry)
+		header, body, err := openEntry(entry)
+		var commands []byte
+		if err == nil {
+			commands, err = body.getCommands(scratch)
+		}
 		var results []Result
 		if needsResults || header.ChangesDescriptor {
 			if outcome.Results == nil {

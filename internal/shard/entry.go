@@ -22,7 +22,8 @@ const (
 	flagChangesDescriptor = 1
 	flagMayBlock          = 2
 	flagHasRejoin         = 4
-	knownFlags            = flagChangesDescriptor | flagMayBlock | flagHasRejoin
+	flagCompressed        = 8
+	knownFlags            = flagChangesDescriptor | flagMayBlock | flagHasRejoin | flagCompressed
 
 	encodingPlainWrite = 1
 	encodingProtobuf   = 2
@@ -34,7 +35,8 @@ const (
 // EntryHeader summarizes a log entry. Command i has the timestamp FirstTimestamp+i.
 type EntryHeader struct {
 	FirstTimestamp, LastTimestamp hlc.Timestamp
-	CommandCount                  int
+	// CommandBytes is the size of the commands without compression.
+	CommandCount, CommandBytes int
 	// ChangesDescriptor is set if the entry's only command is a Split or ChangeReplicas.
 	ChangesDescriptor bool
 	// MayBlock is set if applying the entry may wait for I/O or rebuild part of the tombstone index.
@@ -131,12 +133,15 @@ func (builder *EntryBuilder) Finish(first hlc.Timestamp) []byte {
 	if first < builder.GetMinTimestamp() {
 		panic(fmt.Sprintf("first timestamp %d is below the entry's minimum %d", first, builder.GetMinTimestamp()))
 	}
-	data := append(make([]byte, 0, entryHeaderBytes+len(builder.commands)), entryFormatVersion, builder.flags)
-	data = binary.LittleEndian.AppendUint32(data, uint32(builder.count))
-	data = binary.LittleEndian.AppendUint64(data, uint64(first))
-	data = append(data, builder.commands...)
+	header := append(make([]byte, 0, entryHeaderBytes), entryFormatVersion, builder.flags)
+	header = binary.LittleEndian.AppendUint32(header, uint32(builder.count))
+	header = binary.LittleEndian.AppendUint64(header, uint64(first))
+	data, commandBytes := compressEntry(header, builder.commands), len(builder.commands)
+	if data == nil {
+		data = slices.Concat(header, builder.commands)
+	}
 	*builder = EntryBuilder{commands: builder.commands[:0]}
-	if cap(builder.commands) > maxRetainedBufferBytes && len(data) < cap(builder.commands)/8 {
+	if cap(builder.commands) > maxRetainedBufferBytes && commandBytes < cap(builder.commands)/8 {
 		builder.commands = nil
 	}
 	return data
@@ -148,37 +153,39 @@ func ReadEntryHeader(entry *raftpb.Entry) (EntryHeader, error) {
 	return header, err
 }
 
-// openEntry returns the header of entry and its encoded commands.
-func openEntry(entry *raftpb.Entry) (EntryHeader, []byte, error) {
+// openEntry returns the header of entry and what follows it.
+func openEntry(entry *raftpb.Entry) (EntryHeader, entryBody, error) {
 	data := entry.GetData()
 	if entry.GetType() != raftpb.EntryNormal {
 		var change raftpb.ConfChangeV2
 		if err := proto.Unmarshal(data, &change); err != nil {
-			return EntryHeader{}, nil, fmt.Errorf("decode the configuration change of entry %d: %w", entry.GetIndex(), err)
+			return EntryHeader{}, entryBody{}, fmt.Errorf("decode the configuration change of entry %d: %w", entry.GetIndex(), err)
 		}
 		data = change.GetContext()
 	}
 	if len(data) == 0 {
-		return EntryHeader{}, nil, nil
+		return EntryHeader{}, entryBody{}, nil
 	}
 	if data[0] != entryFormatVersion {
-		return EntryHeader{}, nil, fmt.Errorf("entry %d has format version %d, expected %d", entry.GetIndex(), data[0], entryFormatVersion)
+		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has format version %d, expected %d", entry.GetIndex(), data[0], entryFormatVersion)
 	}
 	if len(data) < entryHeaderBytes {
-		return EntryHeader{}, nil, fmt.Errorf("entry %d has %d bytes, expected at least %d", entry.GetIndex(), len(data), entryHeaderBytes)
+		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has %d bytes, expected at least %d", entry.GetIndex(), len(data), entryHeaderBytes)
 	}
-	flags, count, commands := data[1], uint64(binary.LittleEndian.Uint32(data[2:])), data[entryHeaderBytes:]
+	flags, count := data[1], int(binary.LittleEndian.Uint32(data[2:]))
+	body := entryBody{data[entryHeaderBytes:], flags&flagCompressed != 0}
+	commandBytes := body.getCommandBytes()
 	first := hlc.Timestamp(binary.LittleEndian.Uint64(data[6:]))
 	last := first + hlc.Timestamp(max(count, 1)-1)
 	changesDescriptor := flags&flagChangesDescriptor != 0
-	if flags > knownFlags || changesDescriptor && count != 1 || count*commandHeaderBytes > uint64(len(commands)) || last < first {
-		return EntryHeader{}, nil, fmt.Errorf("entry %d has an invalid header: flags %#x, first timestamp %d, %d commands in %d bytes",
-			entry.GetIndex(), flags, first, count, len(commands))
+	if flags > knownFlags || changesDescriptor && count != 1 || count*commandHeaderBytes > commandBytes || last < first {
+		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has an invalid header: flags %#x, first timestamp %d, %d commands in %d bytes",
+			entry.GetIndex(), flags, first, count, commandBytes)
 	}
 	return EntryHeader{
-		FirstTimestamp: first, LastTimestamp: last, CommandCount: int(count), ChangesDescriptor: changesDescriptor,
+		FirstTimestamp: first, LastTimestamp: last, CommandCount: count, CommandBytes: commandBytes, ChangesDescriptor: changesDescriptor,
 		MayBlock: flags&flagMayBlock != 0, HasRejoin: flags&flagHasRejoin != 0,
-	}, commands, nil
+	}, body, nil
 }
 
 // cutCommand splits the first command from commands.
@@ -208,9 +215,13 @@ func decodeCommand(encoding byte, body []byte) (*shardpb.Command, error) {
 
 // DecodeEntry returns the header and commands of entry, for tools that inspect a log.
 func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
-	header, remaining, err := openEntry(entry)
+	header, body, err := openEntry(entry)
 	if err != nil {
 		return header, nil, err
+	}
+	remaining, err := body.getCommands(new([]byte))
+	if err != nil {
+		return header, nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 	}
 	commands := make([]*shardpb.Command, header.CommandCount)
 	for index := range commands {

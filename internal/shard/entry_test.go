@@ -55,7 +55,7 @@ func TestGoldenEntryAndMetadata(t *testing.T) {
 	entry := makeEntry(0, decodeHex(t, goldenEntry))
 	header, commands, err := DecodeEntry(entry)
 	require.NoError(t, err)
-	require.Equal(t, EntryHeader{FirstTimestamp: 10, LastTimestamp: 11, CommandCount: 2, MayBlock: true}, header)
+	require.Equal(t, EntryHeader{FirstTimestamp: 10, LastTimestamp: 11, CommandCount: 2, CommandBytes: 68, MayBlock: true}, header)
 	for index, expected := range goldenWrites {
 		require.True(t, proto.Equal(expected, commands[index].GetWrite()), "command %d is %v", index, commands[index])
 	}
@@ -88,11 +88,32 @@ func TestCommandsAreStampedAboveTheTimestampsThatTheyName(t *testing.T) {
 	}
 }
 
+// goldenCompressedEntry has a put of 2,000 times "x", and a Prepare with pending timestamp 7.
+const goldenCompressedEntry = "0108020000000a0000000000000001070000000000000000fb0fd801e60700000100000000000000040000000000000003000161d10f78f4b10778020b0000001209290700000000000000"
+
+func TestCompressedEntry(t *testing.T) {
+	write := &pb.WriteRequest{Id: goldenWrites[0].Id, Mutations: []*pb.Mutation{{Key: []byte("a"), Value: slices.Repeat([]byte("x"), 2000)}}}
+	var builder EntryBuilder
+	builder.AddWrite(write)
+	builder.AddCommand(&shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: &shardpb.Prepare{PendingTimestamp: 7}}})
+	for _, data := range [][]byte{builder.Finish(10), decodeHex(t, goldenCompressedEntry)} {
+		require.Less(t, len(data), 200, "%x", data)
+		entry := makeEntry(0, data)
+		_, commands, err := DecodeEntry(entry)
+		require.NoError(t, err)
+		require.True(t, proto.Equal(write, commands[0].GetWrite()))
+		require.EqualValues(t, 5, GetEntryWatermark(entry, 5))
+		require.EqualValues(t, 7, GetEntryWatermark(entry, 9))
+		_, _, err = DecodeEntry(makeEntry(0, data[:len(data)-1]))
+		require.ErrorContains(t, err, "decompress")
+	}
+}
+
 func TestApplyRefusesWhatItCannotInterpret(t *testing.T) {
 	golden := decodeHex(t, goldenEntry)
 	for expected, entries := range map[string][]*raftpb.Entry{
 		"format version 2":                        {makeEntry(0, append([]byte{2}, golden[1:]...))},
-		"flags 0x8":                               {makeEntry(0, append([]byte{1, 8}, golden[2:]...))},
+		"flags 0x10":                              {makeEntry(0, append([]byte{1, 16}, golden[2:]...))},
 		"command encoding 3":                      {makeEntry(0, slices.Concat(golden[:entryHeaderBytes], []byte{3}, golden[entryHeaderBytes+1:]))},
 		"but 31 remain":                           {makeEntry(0, golden[:len(golden)-1])},
 		"1 bytes follow":                          {makeEntry(0, append(slices.Clone(golden), 0))},
@@ -136,6 +157,7 @@ func TestMembershipChangeChecksTheGenerationAndBlocksSplits(t *testing.T) {
 
 func FuzzApply(f *testing.F) {
 	f.Add(decodeHex(f, goldenEntry))
+	f.Add(decodeHex(f, goldenCompressedEntry))
 	id := goldenWrites[1].Id
 	for _, command := range []*shardpb.Command{
 		{Kind: &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(goldenWrites[1], keyspan.Span{})}},

@@ -21,21 +21,37 @@ const (
 // have committed and purged long ago, though only after everything that the replica has applied.
 // A Prepare may be a delayed duplicate, but its write commits above the pending timestamp.
 func GetEntryWatermark(entry *raftpb.Entry, appliedTimestamp hlc.Timestamp) hlc.Timestamp {
-	watermark := hlc.MaxTimestamp
-	_, commands, err := openEntry(entry)
-	for err == nil && len(commands) > 0 { // Apply reports a malformed entry.
+	_, body, _ := openEntry(entry) // Apply reports a malformed entry.
+	summary := body.getValueSummary()
+	watermark := summary.lowestPending
+	if summary.hasWrite {
+		watermark = min(watermark, appliedTimestamp)
+	}
+	return max(watermark, 1) // The log takes zero for none.
+}
+
+// valueSummary says which commands of an entry hold values.
+type valueSummary struct {
+	hasWrite bool
+	// lowestPending is the lowest pending timestamp of a Prepare, or MaxTimestamp.
+	lowestPending hlc.Timestamp
+}
+
+func summarizeValues(commands []byte) valueSummary {
+	summary := valueSummary{lowestPending: hlc.MaxTimestamp}
+	for len(commands) > 0 {
 		var encoding byte
 		var body []byte
-		encoding, body, commands, err = cutCommand(commands)
+		encoding, body, commands, _ = cutCommand(commands)
 		if encoding == encodingPlainWrite || findField(body, commandWriteField) != nil {
-			watermark = min(watermark, appliedTimestamp)
+			summary.hasWrite = true
 		} else if field := findField(body, commandPrepareField); field != nil {
 			prepare, _ := protowire.ConsumeBytes(field)
 			pendingTimestamp, _ := protowire.ConsumeFixed64(findField(prepare, preparePendingTimestampField))
-			watermark = min(watermark, hlc.Timestamp(pendingTimestamp))
+			summary.lowestPending = min(summary.lowestPending, hlc.Timestamp(pendingTimestamp))
 		}
 	}
-	return max(watermark, 1) // The log takes zero for none.
+	return summary
 }
 
 // findField returns the encoded value of a message's field, or nil. Unlike decoding, it copies nothing.

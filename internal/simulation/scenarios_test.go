@@ -299,7 +299,7 @@ func TestShardWithoutAQuorumDoesNotPinTheLog(t *testing.T) {
 		require.NotNil(scenario.t, scenario.tryWrite(scenario.makePut(1)))
 		for range 200 {
 			write := scenario.makePut(9)
-			write.Mutations[0].Value = append(write.Mutations[0].Value[:len(marker{})], make([]byte, 2<<10)...)
+			write.Mutations[0].Value = append(write.Mutations[0].Value[:len(marker{})], scenario.drawPadding(2<<10)...)
 			require.Nil(scenario.t, scenario.tryWrite(write))
 			scenario.runFor(100 * time.Millisecond)
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -196,11 +197,18 @@ func (cluster *testCluster) get(key string) string {
 	return string(cluster.sendToLeader(makeGet(key, 0)).Get.GetRow().GetValue())
 }
 
+// makeIncompressibleValue returns a value that takes its full size in the log.
+func makeIncompressibleValue(byteCount int) string {
+	value := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	return string(value)
+}
+
 // fillShard writes enough to flush the write buffers and truncate the log.
 func (cluster *testCluster) fillShard() (commitTimestamp uint64) {
-	value := make([]byte, 8<<10)
+	value := makeIncompressibleValue(8 << 10)
 	for index := range 400 {
-		commitTimestamp = cluster.put(fmt.Sprintf("row%03d", index), string(value))
+		commitTimestamp = cluster.put(fmt.Sprintf("row%03d", index), value)
 		cluster.world.RunFor(5 * time.Millisecond)
 	}
 	return commitTimestamp

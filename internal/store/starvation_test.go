@@ -56,7 +56,7 @@ func TestLargeEntryThatStallsEveryLeaderCommits(t *testing.T) {
 		return true
 	})
 	for range 5 {
-		cluster.writeWithRetries(cluster.makePut("large", string(make([]byte, largeValueBytes))), 30*time.Second)
+		cluster.writeWithRetries(cluster.makePut("large", makeIncompressibleValue(largeValueBytes)), 30*time.Second)
 	}
 	require.LessOrEqual(t, cluster.countElections(), uint64(8))
 }
@@ -84,7 +84,7 @@ func TestLargeEntryIsNotRepeatedWithEachHeartbeat(t *testing.T) {
 		}
 		return true
 	})
-	commitTimestamp := cluster.put("large", string(make([]byte, largeValueBytes)))
+	commitTimestamp := cluster.put("large", makeIncompressibleValue(largeValueBytes))
 	cluster.world.ResetConnection(cluster.waitForLeader().id, follower.id)
 	cluster.world.RunFor(10 * time.Second)
 	cluster.requireValueOnReplica(follower, "first", commitTimestamp, "value")
@@ -121,7 +121,7 @@ func TestSlowFollowerHasBoundedLagAndConverges(t *testing.T) {
 			electionCount := cluster.countElections()
 			follower.process.SetTaskLatency(class, simenv.Latency{Min: 3 * time.Second, Max: 3 * time.Second})
 			// 5 MiB/s for 30 s is 25 times the budget of the log.
-			value := string(make([]byte, 100<<10))
+			value := makeIncompressibleValue(100 << 10)
 			var commitTimestamp uint64
 			var highestLag time.Duration
 			var highestLogBytes int64
