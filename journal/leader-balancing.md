@@ -26,3 +26,15 @@ therefore an offer, which the peer accepts against its own current load.
   now gets none for 10 seconds after any change of its liveness.
 - Ascending keys put all load on the upper half of every split. Such splits back off; a minute of them
   leaves at most 8 shards.
+
+## Pauses that balancing caused
+
+In steady state at 250,000 rows/s, the write p99 of one second in 30 was 150 to 300 ms. Two causes were balancing:
+
+- A split flushed the shard's whole write buffer, about 100 MiB, while the shard served nothing. The replicas now
+  checkpoint up to three times first.
+- The first read on a new leader indexed the write buffer, for up to 140 ms. A node now does that before it accepts
+  an offer.
+
+The later split exposed a bug: the parent's first measurement included its requests from before the split. A split of
+ascending keys then looked effective, and did not back off.

@@ -222,7 +222,7 @@ func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, re
 			delete(balancer.splitting, shardID)
 			if failure == nil {
 				balancer.stats.SplitCount++
-				balancer.meter.recordSplit(shardID, childIDs)
+				balancer.meter.recordSplit(shardID, balancer.options.Store.GetRequestCount(shardID), childIDs)
 				balancer.options.Logger.Info("split shard", "shard", shardID, "reason", reason, "first_child", childIDs[0], "child_count", len(childIDs))
 			}
 			done(childIDs, failure)
@@ -277,7 +277,7 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 			remaining = append(remaining, transfer)
 		}
 	}
-	balancer.callAgent(target, &directorypb.AgentRequest{Offer: offer}, time.Second, func(response *directorypb.AgentResponse) {
+	balancer.callAgent(target, &directorypb.AgentRequest{Offer: offer}, 2*time.Second, func(response *directorypb.AgentResponse) {
 		for _, shardID := range response.AcceptedShardIds {
 			if balancer.options.Store.TransferLeader(identity.ShardID(shardID), target) == nil {
 				balancer.stats.TransferCount++
@@ -288,6 +288,16 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 			balancer.offerTransfers(remaining)
 		}
 	})
+}
+
+// handleOffer answers once this node can serve the accepted shards' reads without a pause.
+func (balancer *balancer) handleOffer(offer *directorypb.LeadershipOffer, respond func(*directorypb.AgentResponse)) {
+	response := &directorypb.AgentResponse{AcceptedShardIds: balancer.acceptOffer(offer)}
+	var ids []identity.ShardID
+	for _, id := range response.AcceptedShardIds {
+		ids = append(ids, identity.ShardID(id))
+	}
+	balancer.options.Store.PrepareToLead(ids, func() { respond(response) })
 }
 
 func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {

@@ -139,7 +139,7 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 	case request.Order != nil:
 		directory.executeOrder(request.Order, respondWithError)
 	case request.Offer != nil:
-		respond(&directorypb.AgentResponse{AcceptedShardIds: directory.balancer.acceptOffer(request.Offer)})
+		directory.balancer.handleOffer(request.Offer, respond)
 	case request.Drain.GetCancel():
 		directory.setDraining(false)
 		respondWithError(nil)

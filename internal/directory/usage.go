@@ -117,14 +117,15 @@ func (meter *usageMeter) expectLeadership(shardID identity.ShardID, requestRate 
 	})
 }
 
-// recordSplit divides the parent's rate evenly until the next measurement.
-func (meter *usageMeter) recordSplit(parentID identity.ShardID, childIDs []identity.ShardID) {
+// recordSplit divides the parent's rate evenly until the next measurement, which excludes the
+// parent's requestCount requests from before the split.
+func (meter *usageMeter) recordSplit(parentID identity.ShardID, requestCount uint64, childIDs []identity.ShardID) {
 	parent := meter.shards[parentID]
 	if parent == nil {
 		return
 	}
 	share := parent.requestRate / float64(len(childIDs)+1)
-	meter.put(parentID, &shardUsage{requestRate: share, requestCount: parent.requestCount, measuredTime: parent.measuredTime})
+	meter.put(parentID, &shardUsage{requestRate: share, requestCount: requestCount, measuredTime: meter.clock.GetMonotonicTime()})
 	for _, childID := range childIDs {
 		meter.put(childID, &shardUsage{requestRate: share, measuredTime: meter.clock.GetMonotonicTime()})
 	}

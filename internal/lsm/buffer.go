@@ -144,6 +144,16 @@ func (buffer *writeBuffer) lockIndex() *bufferIndex {
 	return &buffer.index
 }
 
+// IndexBuffers does the work that the first read after many writes would. It may take a while.
+func (tree *Tree) IndexBuffers() {
+	if view := tree.peekView(); view != nil {
+		for _, buffer := range view.buffers {
+			buffer.lockIndex()
+			buffer.indexMutex.Unlock()
+		}
+	}
+}
+
 // isMostlyIndexed reports whether extending the index of a frozen buffer is cheaper than sorting it.
 func (buffer *writeBuffer) isMostlyIndexed() bool {
 	buffer.indexMutex.Lock()

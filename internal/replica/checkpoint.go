@@ -9,8 +9,12 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// checkpointRetryDelay is the wait after a checkpoint found the disk full.
-const checkpointRetryDelay = 500 * time.Millisecond
+const (
+	// checkpointRetryDelay is the wait after a checkpoint found the disk full.
+	checkpointRetryDelay = 500 * time.Millisecond
+	// These bound FlushBeforeSplit. Each checkpoint flushes what arrived during the previous one.
+	splitFlushTimeout, maxSplitCheckpointCount = 4 * time.Second, 3
+)
 
 type checkpointState struct {
 	// published is the state that survives a crash without the log.
@@ -32,6 +36,28 @@ func (replica *Replica) RequestCheckpoint() {
 		replica.checkpoint.isRequested = true
 		replica.startCheckpoint()
 	}
+}
+
+// FlushBeforeSplit checkpoints the shard's replicas until the leader's write buffer holds at most
+// maxBufferBytes, and then calls done. The shard serves meanwhile, but not while a split flushes the rest.
+func (replica *Replica) FlushBeforeSplit(maxBufferBytes int64, done func()) {
+	loop := replica.host.Loop
+	deadline, checkpointCount := loop.GetMonotonicTime()+splitFlushTimeout, 0
+	var continueFlush func()
+	continueFlush = func() {
+		isOver := loop.GetMonotonicTime() >= deadline || checkpointCount == maxSplitCheckpointCount && !replica.IsCheckpointing()
+		if replica.leadership == nil || isOver || replica.machine.GetTree().GetStats().BufferBytes <= maxBufferBytes {
+			done()
+			return
+		}
+		if !replica.IsCheckpointing() {
+			checkpointCount++
+			replica.broadcastMessage(Message{Kind: KindCheckpointRequest})
+			replica.RequestCheckpoint()
+		}
+		loop.Schedule(tickInterval, continueFlush)
+	}
+	continueFlush()
 }
 
 // startCheckpoint begins a requested checkpoint if the machine is between two applies.

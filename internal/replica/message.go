@@ -51,6 +51,8 @@ const (
 	KindApplied
 	// KindErased says that the replica in From has left its shard and was erased.
 	KindErased
+	// KindCheckpointRequest asks a follower to flush its write buffer, because a split will follow.
+	KindCheckpointRequest
 	kindLimit
 )
 

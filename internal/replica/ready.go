@@ -213,6 +213,8 @@ func (replica *Replica) HandleMessage(message *Message) {
 		replica.handleApplied(message)
 	case KindErased:
 		replica.handleErased(message)
+	case KindCheckpointRequest:
+		replica.RequestCheckpoint()
 	case KindMissing:
 		replica.handleMissing(message)
 	}

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -172,12 +174,15 @@ func (store *Store) GetRoute(id identity.ShardID) *pb.Route {
 	return nil
 }
 
+// splitBufferDivisor gives the share of the write buffers' budget that a split may flush by itself.
+const splitBufferDivisor = 256
+
 // Split moves [keys[i], keys[i+1]) of a shard that this node leads to the new shard shardIDs[i].
 func (store *Store) Split(id identity.ShardID, keys [][]byte, shardIDs []identity.ShardID, done func(*pb.Error)) {
 	if target, failure := store.findReplica(id); failure != nil {
 		done(failure)
 	} else {
-		target.Split(keys, shardIDs, done)
+		target.FlushBeforeSplit(store.options.Budgets.WriteBufferBytes/splitBufferDivisor, func() { target.Split(keys, shardIDs, done) })
 	}
 }
 
@@ -189,6 +194,23 @@ func (store *Store) AddReplica(id identity.ShardID, generation uint64, node iden
 	} else {
 		target.AddReplica(generation, node, replaces, done)
 	}
+}
+
+// PrepareToLead indexes the write buffers of the given shards, which their first reads would otherwise
+// wait for, and then calls done.
+func (store *Store) PrepareToLead(ids []identity.ShardID, done func()) {
+	var trees []*lsm.Tree
+	for _, id := range ids {
+		if target, _ := store.findReplica(id); target != nil {
+			trees = append(trees, target.GetMachine().GetTree())
+		}
+	}
+	store.runTask(env.TaskApply, func() error {
+		for _, tree := range trees {
+			tree.IndexBuffers()
+		}
+		return nil
+	}, func(error) { done() })
 }
 
 // TransferLeader starts to hand a shard's leadership to node, or to any follower if node is zero.

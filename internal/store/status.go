@@ -39,6 +39,14 @@ func (store *Store) ListReplicas() []ReplicaInfo {
 	return infos
 }
 
+// GetRequestCount returns the RequestCount of a shard's replica, or zero.
+func (store *Store) GetRequestCount(id identity.ShardID) uint64 {
+	if local := store.shardsByID[id]; local != nil {
+		return local.load.requestCount
+	}
+	return 0
+}
+
 // ListCorruptShards returns the shards whose local replica waits to be rebuilt from its peers.
 func (store *Store) ListCorruptShards() (ids []identity.ShardID) {
 	for local := range store.listShards() {
