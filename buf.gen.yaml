@@ -8,4 +8,5 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: .
-    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size]
+    # The pool feature makes the decoder reuse the mutations in a slice's spare capacity.
+    opt: [paths=source_relative, features=marshal+unmarshal+unmarshal_unsafe+size+pool, pool=github.com/wilvane/tidemark/api/tidemarkpb.WriteRequest]

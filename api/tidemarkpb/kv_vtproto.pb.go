@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -1561,6 +1562,36 @@ func (m *GetRoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_WriteRequest = sync.Pool{
+	New: func() interface{} {
+		return &WriteRequest{}
+	},
+}
+
+func (m *WriteRequest) ResetVT() {
+	if m != nil {
+		for _, mm := range m.Mutations {
+			mm.Reset()
+		}
+		f0 := m.Mutations[:0]
+		for _, mm := range m.RangeDeletes {
+			mm.Reset()
+		}
+		f1 := m.RangeDeletes[:0]
+		m.Reset()
+		m.Mutations = f0
+		m.RangeDeletes = f1
+	}
+}
+func (m *WriteRequest) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_WriteRequest.Put(m)
+	}
+}
+func WriteRequestFromVTPool() *WriteRequest {
+	return vtprotoPool_WriteRequest.Get().(*WriteRequest)
+}
 func (m *Span) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2765,7 +2796,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2799,7 +2837,14 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RangeDeletes = append(m.RangeDeletes, &Span{})
+			if len(m.RangeDeletes) == cap(m.RangeDeletes) {
+				m.RangeDeletes = append(m.RangeDeletes, &Span{})
+			} else {
+				m.RangeDeletes = m.RangeDeletes[:len(m.RangeDeletes)+1]
+				if m.RangeDeletes[len(m.RangeDeletes)-1] == nil {
+					m.RangeDeletes[len(m.RangeDeletes)-1] = &Span{}
+				}
+			}
 			if err := m.RangeDeletes[len(m.RangeDeletes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6297,7 +6342,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mutations = append(m.Mutations, &Mutation{})
+			if len(m.Mutations) == cap(m.Mutations) {
+				m.Mutations = append(m.Mutations, &Mutation{})
+			} else {
+				m.Mutations = m.Mutations[:len(m.Mutations)+1]
+				if m.Mutations[len(m.Mutations)-1] == nil {
+					m.Mutations[len(m.Mutations)-1] = &Mutation{}
+				}
+			}
 			if err := m.Mutations[len(m.Mutations)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -6331,7 +6383,14 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RangeDeletes = append(m.RangeDeletes, &Span{})
+			if len(m.RangeDeletes) == cap(m.RangeDeletes) {
+				m.RangeDeletes = append(m.RangeDeletes, &Span{})
+			} else {
+				m.RangeDeletes = m.RangeDeletes[:len(m.RangeDeletes)+1]
+				if m.RangeDeletes[len(m.RangeDeletes)-1] == nil {
+					m.RangeDeletes[len(m.RangeDeletes)-1] = &Span{}
+				}
+			}
 			if err := m.RangeDeletes[len(m.RangeDeletes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

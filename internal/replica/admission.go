@@ -17,8 +17,8 @@ const maxCrossShardCount = 1024
 // admissionState keeps a leader from logging a write that its log already holds. The second entry
 // would change no row, but could put values back on disk after their purge was reported erased.
 type admissionState struct {
-	// unappliedIDs are those of the batched and proposed writes.
-	unappliedIDs map[tombstone.RequestID]struct{}
+	// unapplied holds the batched and proposed writes.
+	unapplied sequenceSet
 	// deferred are the proposals that the applied state cannot judge yet.
 	deferred []deferredProposal
 	// gcThreshold is the highest threshold that this leader has proposed.
@@ -33,8 +33,7 @@ type deferredProposal struct {
 
 // mustDeferWrite reports whether an unapplied entry may hold the write id, or move it to another shard.
 func (replica *Replica) mustDeferWrite(id tombstone.RequestID) bool {
-	_, isUnapplied := replica.leadership.admission.unappliedIDs[id]
-	return isUnapplied || !replica.leadership.isReady || len(replica.descriptorChangeIndexes) > 0
+	return !replica.leadership.isReady || len(replica.descriptorChangeIndexes) > 0 || replica.leadership.admission.unapplied.containsID(id)
 }
 
 // deferProposal submits a write or command again after the next apply.

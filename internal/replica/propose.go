@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
@@ -53,10 +52,7 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
 		return
 	}
-	if admission.unappliedIDs == nil {
-		admission.unappliedIDs = make(map[tombstone.RequestID]struct{})
-	}
-	admission.unappliedIDs[id] = struct{}{}
+	admission.unapplied.addID(id)
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddWrite(request)
 	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
@@ -162,7 +158,7 @@ func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Resu
 			leadership.crossShardCount--
 		}
 		if proposal.write != nil {
-			delete(leadership.admission.unappliedIDs, shardpb.ConvertRequestID(proposal.write.Id))
+			leadership.admission.unapplied.removeID(shardpb.ConvertRequestID(proposal.write.Id))
 		}
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
 			result.Error.Routes = []*pb.Route{replica.GetRoute()}

@@ -169,14 +169,3 @@ func newMeteredService() *grpc.ServiceDesc {
 	}
 	return &service
 }
-
-// sizedBatch is a RequestBatch that records its encoded size.
-type sizedBatch struct {
-	pb.RequestBatch
-	messageBytes int
-}
-
-func (batch *sizedBatch) UnmarshalVTUnsafe(encoded []byte) error {
-	batch.messageBytes = len(encoded)
-	return batch.RequestBatch.UnmarshalVTUnsafe(encoded)
-}

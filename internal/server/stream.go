@@ -81,8 +81,8 @@ func (stream *clientStream) receiveRequests() error {
 		respond func(*pb.Response)
 	}
 	server, connection := stream.server, getConnection(stream.grpcStream.Context())
+	var batch requestBatch
 	for {
-		var batch sizedBatch
 		if err := stream.grpcStream.RecvMsg(&batch); err != nil {
 			return err
 		}
@@ -108,6 +108,8 @@ func (stream *clientStream) receiveRequests() error {
 				stream.queueResponse(call, response)
 			}})
 		}
+		clear(batch.Requests)
+		batch.RequestBatch = pb.RequestBatch{Requests: batch.Requests[:0]}
 		server.loop.PostRequests(len(admitted), func() {
 			for _, entry := range admitted {
 				server.serve(entry.request, entry.respond)

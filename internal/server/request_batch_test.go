@@ -1,0 +1,38 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+func FuzzRequestBatchEqualsTheGeneratedDecoding(f *testing.F) {
+	mutations := []*pb.Mutation{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("b"), Delete: true}, {Key: []byte("c")}}
+	encoded, err := proto.Marshal(&pb.RequestBatch{Requests: []*pb.Request{
+		{Write: &pb.WriteRequest{Id: &pb.RequestId{Sequence: 1}, Mutations: mutations}},
+		{Write: &pb.WriteRequest{Id: &pb.RequestId{Sequence: 2}, Mutations: mutations[:1]}},
+		{Write: &pb.WriteRequest{Id: &pb.RequestId{}}},
+		{Write: &pb.WriteRequest{Mutations: mutations}},
+		{Scan: &pb.ScanRequest{Span: &pb.Span{Start: []byte("a"), UnboundedEnd: true}, Limit: 5}},
+		{Scan: &pb.ScanRequest{}},
+		{Tag: 7, Get: &pb.GetRequest{Key: []byte("a")}},
+		{},
+	}})
+	require.NoError(f, err)
+	f.Add(encoded)
+	f.Add(encoded[:len(encoded)/2])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var expected pb.RequestBatch
+		var actual requestBatch
+		if expected.UnmarshalVT(encoded) != nil {
+			require.Error(t, actual.UnmarshalVTUnsafe(encoded))
+		} else if actual.UnmarshalVTUnsafe(encoded) == nil {
+			require.True(t, proto.Equal(&expected, &actual.RequestBatch))
+		} else {
+			t.Fatal("a valid batch was refused")
+		}
+	})
+}
