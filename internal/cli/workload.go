@@ -93,6 +93,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	flags.BoolVar(&config.HasConditionalEdits, "conditional-edits", false, "give each edit a precondition")
 	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "the number of concurrent runs that divide the tenants")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "this run's index among them, from 0")
+	flags.BoolVar(&schedule.SkipsCPU, "skip-cpu", false, "do not read the servers' CPU time, which calls every node")
 	flags.Float64Var(&config.MaxCheckedRate, "max-checked-rate", config.MaxCheckedRate, "check fewer tenants above this many rows per second")
 	flags.IntVar(&config.MaxCheckedRowCount, "max-checked-rows", config.MaxCheckedRowCount, "check fewer tenants above this many rows in the model")
 	return command

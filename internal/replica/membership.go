@@ -85,13 +85,24 @@ func makeConfChange(previous, next []*pb.ReplicaDescriptor) *raftpb.ConfChangeV2
 
 // hasLeft reports whether the descriptor proves that the shard no longer has the replica id.
 func (replica *Replica) hasLeft(id identity.ReplicaID) bool {
+	if id != 0 && slices.Contains(replica.memberIDs[:], id) {
+		return false
+	}
 	descriptor := replica.state.Descriptor
 	return id.GetSequence() < descriptor.NextReplicaSequence && descriptor.FindReplica(id.GetNode()).GetReplicaID() != id
+}
+
+func (replica *Replica) cacheMemberIDs() {
+	clear(replica.memberIDs[:])
+	for index, peer := range replica.state.Descriptor.Replicas[:min(len(replica.state.Descriptor.Replicas), len(replica.memberIDs))] {
+		replica.memberIDs[index] = peer.GetReplicaID()
+	}
 }
 
 // adoptDescriptor makes the replica follow the descriptor that job has applied.
 func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *applyJob) {
 	current := replica.state.Descriptor
+	replica.cacheMemberIDs()
 	if job.entries[0].GetType() == raftpb.EntryConfChangeV2 {
 		replica.host.stats.MembershipChanges++
 		if replica.earlyDescriptor == nil {

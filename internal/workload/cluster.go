@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	maxRouteAge   = 5 * time.Second
-	statusTimeout = 30 * time.Second
+	maxRouteAge = 5 * time.Second
+	// routeAgePerShard keeps the requests for all routes a small part of a large cluster's load.
+	routeAgePerShard = 5 * time.Millisecond
+	statusTimeout    = 30 * time.Second
 )
 
 // ClusterDatabase is the Database of a Tidemark cluster.
@@ -79,10 +81,10 @@ func (database *ClusterDatabase) StartScan(ctx context.Context, span client.Span
 	database.client.ScanPageAsync(ctx, span, options, done)
 }
 
-// ListReplicas implements Database. It returns the voters, from routes that may be a few seconds old.
+// ListReplicas implements Database. It returns the voters, from routes that may be outdated.
 func (database *ClusterDatabase) ListReplicas(ctx context.Context, span client.Span) []uint32 {
 	database.routeMutex.Lock()
-	if time.Since(database.routeTime) > maxRouteAge {
+	if time.Since(database.routeTime) > maxRouteAge+time.Duration(len(database.routes))*routeAgePerShard {
 		if response, err := database.client.GetRoutes(ctx); err == nil {
 			database.routes, database.routeTime = response.Routes, time.Now()
 		}

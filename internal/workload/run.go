@@ -14,6 +14,8 @@ const MaxReadBackTime = 30 * time.Second
 type Schedule struct {
 	// WarmUp is checked but not measured.
 	WarmUp, Duration time.Duration
+	// SkipsCPU leaves the CPU figures at zero. Each of the three readings calls every node.
+	SkipsCPU bool
 	// OnProgress, if set, is called about once a second.
 	OnProgress func(Progress)
 	// OnReadBack, if set, is called when the load has ended.
@@ -41,11 +43,18 @@ type Report struct {
 	IsReadBackComplete bool `json:"read_back_complete"`
 }
 
+type unmeasuredDatabase struct{ Database }
+
+func (unmeasuredDatabase) GetCPUTime(context.Context) (time.Duration, error) { return 0, nil }
+
 // Run generates load for the scheduled time or until ctx ends, then reads back the checked
 // tenants. If that or the CPU measurement fails, it returns both a report and an error.
 func Run(ctx context.Context, database Database, config Config, schedule Schedule) (*Report, error) {
 	// An interrupted run is still completed and checked.
 	finishContext := context.WithoutCancel(ctx)
+	if schedule.SkipsCPU {
+		database = unmeasuredDatabase{database}
+	}
 	runner, err := NewRunner(finishContext, database, config)
 	if err != nil {
 		return nil, err
