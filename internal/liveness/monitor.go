@@ -383,9 +383,13 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	if hasRestarted {
 		monitor.publishEvent(from, EventRestarted)
 	}
-	if !state.isLive && message.silence < monitor.stats.Timeout {
-		monitor.setLive(state, true)
-	} else if state.isLive && haveRestrictionsChanged {
+	switch timeout := monitor.stats.Timeout - HeartbeatInterval/2; {
+	case !state.isLive:
+		monitor.setLive(state, message.silence < timeout)
+	case message.holdDelay >= 0 && now-state.confirmedAt >= timeout:
+		// The peer has just declared this node down.
+		monitor.setLive(state, false)
+	case haveRestrictionsChanged:
 		monitor.publishEvent(from, EventEligibility)
 	}
 }

@@ -39,9 +39,15 @@ type electionState struct {
 	leaderChangeTime time.Duration
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
-	// earlyPreVote arrived at earlyPreVoteTime, while this replica still followed a leader.
-	earlyPreVote     *raftpb.Message
-	earlyPreVoteTime time.Duration
+	// earlyPreVotes has the last request of each candidate that came while this replica followed a leader.
+	earlyPreVotes []earlyPreVote
+	// hasYielded is set once a better candidate has appeared during this replica's first campaign.
+	hasYielded bool
+}
+
+type earlyPreVote struct {
+	request     *raftpb.Message
+	arrivalTime time.Duration
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.
@@ -161,6 +167,7 @@ func (replica *Replica) startCampaign() {
 	replica.markChanged()
 	replica.scheduleCampaign(replica.getCampaignBackoff())
 	replica.election.attemptCount++
+	replica.election.hasYielded = false
 }
 
 // forgetLeader lets the replica vote, and schedules its own campaign.
@@ -169,12 +176,14 @@ func (replica *Replica) forgetLeader() {
 	_ = replica.raft.ForgetLeader()
 	replica.processReady()
 	replica.scheduleCampaign(replica.getCampaignStagger(oldLeader))
-	// Failure detectors differ by up to a heartbeat interval. The first candidate's request is answered
-	// now, as if the network had delayed it.
-	request := replica.getEarlyPreVote()
-	replica.election.earlyPreVote = nil
-	if request != nil && !replica.isClosed && replica.verification.isVerified {
-		replica.stepRaft(request)
+	// Failure detectors differ by up to a heartbeat interval. The earlier candidates' requests are
+	// answered now, as if the network had delayed them.
+	requests := replica.election.earlyPreVotes
+	replica.election.earlyPreVotes = nil
+	for _, early := range requests {
+		if !replica.isClosed && replica.verification.isVerified && replica.host.Loop.GetMonotonicTime()-early.arrivalTime < 2*liveness.HeartbeatInterval {
+			replica.stepRaft(early.request)
+		}
 	}
 }
 
@@ -218,29 +227,19 @@ func (replica *Replica) observeCandidate(message *Message) {
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
-		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) && !replica.hasBetterEarlyPreVote(message.Raft) {
-			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = message.Raft, replica.host.Loop.GetMonotonicTime()
+		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) {
+			others := slices.DeleteFunc(replica.election.earlyPreVotes, func(early earlyPreVote) bool { return early.request.GetFrom() == uint64(message.From) })
+			replica.election.earlyPreVotes = append(others, earlyPreVote{message.Raft, replica.host.Loop.GetMonotonicTime()})
 		}
 		replica.QueryLeader()
 	case replica.isLogUpToDate(message.Raft) && message.Raft.GetTerm() > replica.hardState.Term:
-		// Leave the candidate time to finish.
+		// Leave the candidate time to finish. Of two whose requests cross, one goes on, so that they do
+		// not split the vote. Later campaigns do not yield, in case the other cannot win.
 		replica.scheduleCampaign(replica.getCampaignBackoff())
+		index, term := replica.getLastEntry()
+		isBetter := message.Raft.GetIndex() != index || message.Raft.GetLogTerm() != term || replica.isPreferred(message.From, replica.id)
+		replica.election.hasYielded = replica.election.hasYielded || isBetter && replica.election.attemptCount == 1
 	}
-}
-
-// getEarlyPreVote returns nil unless the request is recent.
-func (replica *Replica) getEarlyPreVote() *raftpb.Message {
-	if replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime >= 2*liveness.HeartbeatInterval {
-		return nil
-	}
-	return replica.election.earlyPreVote
-}
-
-// hasBetterEarlyPreVote reports whether a candidate with a longer log than request's has asked. A
-// lazy follower cannot win against it.
-func (replica *Replica) hasBetterEarlyPreVote(request *raftpb.Message) bool {
-	kept := replica.getEarlyPreVote()
-	return kept.GetLogTerm() == request.GetLogTerm() && kept.GetIndex() > request.GetIndex()
 }
 
 // isLogUpToDate reports whether the candidate's log is at least as recent as this replica's.

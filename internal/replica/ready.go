@@ -234,6 +234,10 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		replica.observeCandidate(message)
+	case raftpb.MsgPreVoteResp:
+		if replica.election.hasYielded && !message.Raft.GetReject() {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if !replica.acceptTransfer(message) {
 			return

@@ -56,7 +56,7 @@ func TestLeaderFailureUnderLoad(t *testing.T) {
 		"kill":           {func(_ *testCluster, leader, _ *testNode) { leader.kill() }, 100 * time.Millisecond},
 		"pause":          {func(_ *testCluster, leader, _ *testNode) { leader.process.Pause() }, 650 * time.Millisecond},
 		"cannot send":    {blockMessages(false), 650 * time.Millisecond},
-		"cannot receive": {blockMessages(true), 750 * time.Millisecond},
+		"cannot receive": {blockMessages(true), 650 * time.Millisecond},
 		"stalled disk":   {func(_ *testCluster, leader, _ *testNode) { leader.process.SetStalled(env.TaskLog, true) }, 450 * time.Millisecond},
 		"two paused":     {func(_ *testCluster, leader, other *testNode) { leader.process.Pause(); other.process.Pause() }, 650 * time.Millisecond},
 	} {
