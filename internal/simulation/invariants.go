@@ -144,7 +144,11 @@ func (cluster *cluster) searchFiles(machine *machine, isDead map[checker.ValueHa
 	}
 	for _, name := range machine.disk.ListFiles() {
 		data := machine.disk.ReadFile(name)
-		for offset := bytes.IndexByte(data, markerPrefix); offset >= 0 && offset+len(marker{}) <= len(data); offset = bytes.IndexByte(data, markerPrefix) {
+		for len(data) >= len(marker{}) {
+			offset := bytes.IndexByte(data[1:], markerTag)
+			if offset < 0 || offset+len(marker{}) > len(data) {
+				break
+			}
 			if value := cluster.history.markers[marker(data[offset:])]; isDead[value] {
 				cluster.reportFailure("erasure: %s on node %d holds value %d, which is reported erased at %d", name, machine.id, value, watermark)
 			}

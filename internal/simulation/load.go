@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -17,12 +16,7 @@ const (
 	clientCount = 4
 	// maxActiveCount bounds the calls that accumulate during an outage.
 	maxActiveCount = 10
-	// markerPrefix is the first byte of every value.
-	markerPrefix = 0xf7
 )
-
-// marker is the random start of a value, by which it is found in files.
-type marker [9]byte
 
 func (cluster *cluster) startLoad() {
 	for index := range clientCount {
@@ -153,16 +147,6 @@ func (cluster *cluster) drawSpan() *pb.Span {
 		span.End = makeKey(end)
 	}
 	return pb.NewSpan(span)
-}
-
-// drawValue returns a unique value. The rare large ones are applied off the loop and span blocks.
-func (cluster *cluster) drawValue() []byte {
-	value := binary.LittleEndian.AppendUint64([]byte{markerPrefix}, cluster.random.Uint64())
-	paddingBytes := drawElement(cluster.random, 0, 30, 200)
-	if cluster.random.IntN(100) == 0 {
-		paddingBytes = drawElement(cluster.random, 5000, 5000, 5000, 70_000)
-	}
-	return append(value, make([]byte, paddingBytes)...)
 }
 
 // drawTimestamp returns a timestamp that a client has seen, a neighbour of one, or one near the present.
