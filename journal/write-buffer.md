@@ -29,6 +29,10 @@ six runs, by 3 to 8%, but the total is within the noise.
 recycled chunks, which need reference counts on every buffer. Allocating the heap's address range once, advising it and
 freeing it covers buffers, cached blocks and everything else in ten lines.
 
+**First touches.** On these virtual machines the host supplies a page at its first use, which takes about 7 ms for a huge
+page. While the heap grew, that was 16% of the CPU, a quarter of it on the event loop. A goroutine now populates the pages
+just ahead of the heap. It takes 98% of those faults, and the same CPU time.
+
 ## What went wrong
 
 - **A leader that served no reads stalled its first one.** The first page after 5,000,000 writes and a purge took 64 ms,

@@ -89,7 +89,7 @@ const minHugePageMemoryBytes = 1 << 30
 // config is valid.
 func Run(ctx context.Context, config Config) error {
 	if config.MemoryBytes >= minHugePageMemoryBytes {
-		osenv.EnableHugePages(config.MemoryBytes / 4 * 3)
+		go osenv.EnableHugePages(config.MemoryBytes / 4 * 3).PopulateAhead(ctx)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The resident part of the executable is outside the runtime's limit.
