@@ -89,6 +89,7 @@ func (machine *Machine) advancePosition(entry *raftpb.Entry, header EntryHeader)
 
 // applyCommands fills results unless it is nil.
 func (machine *Machine) applyCommands(header EntryHeader, commands []byte, results []Result, outcome *Outcome) error {
+	var decoder *commandDecoder
 	for index := range header.CommandCount {
 		encoding, body, rest, err := cutCommand(commands)
 		if err != nil {
@@ -98,7 +99,10 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, resul
 		timestamp := header.FirstTimestamp + hlc.Timestamp(index)
 		result := Result{Timestamp: timestamp}
 		if encoding != encodingPlainWrite || !machine.applyPlainWrite(body, timestamp, results != nil, &result) {
-			command, err := decodeCommand(encoding, body)
+			if decoder == nil {
+				decoder = new(commandDecoder)
+			}
+			command, err := decoder.decodeCommand(encoding, body)
 			if err == nil && ChangesDescriptor(command) != header.ChangesDescriptor {
 				err = fmt.Errorf("%T contradicts the entry's flags", command.Kind)
 			}

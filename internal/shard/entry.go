@@ -200,19 +200,6 @@ func cutCommand(commands []byte) (encoding byte, body, rest []byte, err error) {
 	return commands[0], rest[:size], rest[size:], nil
 }
 
-// decodeCommand decodes a command of either encoding. The result does not alias body.
-func decodeCommand(encoding byte, body []byte) (*shardpb.Command, error) {
-	switch encoding {
-	case encodingPlainWrite:
-		request, err := decodePlainWrite(body)
-		return &shardpb.Command{Kind: &shardpb.Command_Write{Write: request}}, err
-	case encodingProtobuf:
-		command := new(shardpb.Command)
-		return command, command.UnmarshalVT(body)
-	}
-	return nil, fmt.Errorf("command encoding %d is not supported", encoding)
-}
-
 // DecodeEntry returns the header and commands of entry, for tools that inspect a log.
 func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
 	header, body, err := openEntry(entry)
@@ -227,7 +214,7 @@ func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
 	for index := range commands {
 		encoding, body, rest, err := cutCommand(remaining)
 		if err == nil {
-			commands[index], err = decodeCommand(encoding, body)
+			commands[index], err = new(commandDecoder).decodeCommand(encoding, body)
 		}
 		if err != nil {
 			return header, nil, fmt.Errorf("decode command %d of entry %d: %w", index, entry.GetIndex(), err)
