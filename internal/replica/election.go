@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,15 +40,11 @@ type electionState struct {
 	leaderChangeTime time.Duration
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
-	// earlyPreVotes has the last request of each candidate that came while this replica followed a leader.
-	earlyPreVotes []earlyPreVote
+	// earlyPreVote is the best candidate's request that came while this replica followed a leader.
+	earlyPreVote     *raftpb.Message
+	earlyPreVoteTime time.Duration
 	// hasYielded is set once a better candidate has appeared during this replica's first campaign.
 	hasYielded bool
-}
-
-type earlyPreVote struct {
-	request     *raftpb.Message
-	arrivalTime time.Duration
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.
@@ -176,15 +173,27 @@ func (replica *Replica) forgetLeader() {
 	_ = replica.raft.ForgetLeader()
 	replica.processReady()
 	replica.scheduleCampaign(replica.getCampaignStagger(oldLeader))
-	// Failure detectors differ by up to a heartbeat interval. The earlier candidates' requests are
-	// answered now, as if the network had delayed them.
-	requests := replica.election.earlyPreVotes
-	replica.election.earlyPreVotes = nil
-	for _, early := range requests {
-		if !replica.isClosed && replica.verification.isVerified && replica.host.Loop.GetMonotonicTime()-early.arrivalTime < 2*liveness.HeartbeatInterval {
-			replica.stepRaft(early.request)
-		}
+	// Failure detectors differ by up to a heartbeat interval. An earlier candidate's request is
+	// answered now, as if the network had delayed it. Answering two would split the vote.
+	request := replica.getEarlyPreVote()
+	replica.election.earlyPreVote = nil
+	if request != nil && !replica.isClosed && replica.verification.isVerified {
+		replica.stepRaft(request)
 	}
+}
+
+// getEarlyPreVote returns nil unless the request is recent.
+func (replica *Replica) getEarlyPreVote() *raftpb.Message {
+	if replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime >= 2*liveness.HeartbeatInterval {
+		return nil
+	}
+	return replica.election.earlyPreVote
+}
+
+// isBetterCandidate compares the sender of request with the replica id, whose last entry is at index in term.
+func (replica *Replica) isBetterCandidate(request *raftpb.Message, id identity.ReplicaID, index, term uint64) bool {
+	order := cmp.Or(cmp.Compare(request.GetLogTerm(), term), cmp.Compare(request.GetIndex(), index))
+	return order > 0 || order == 0 && replica.isPreferred(identity.ReplicaID(request.GetFrom()), id)
 }
 
 // HandlePeerEvent reacts to the failure detector's event about node, which may be this node.
@@ -227,9 +236,10 @@ func (replica *Replica) observeCandidate(message *Message) {
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
-		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) {
-			others := slices.DeleteFunc(replica.election.earlyPreVotes, func(early earlyPreVote) bool { return early.request.GetFrom() == uint64(message.From) })
-			replica.election.earlyPreVotes = append(others, earlyPreVote{message.Raft, replica.host.Loop.GetMonotonicTime()})
+		kept := replica.getEarlyPreVote()
+		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) &&
+			(kept == nil || !replica.isBetterCandidate(kept, message.From, message.Raft.GetIndex(), message.Raft.GetLogTerm())) {
+			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = message.Raft, replica.host.Loop.GetMonotonicTime()
 		}
 		replica.QueryLeader()
 	case replica.isLogUpToDate(message.Raft) && message.Raft.GetTerm() > replica.hardState.Term:
@@ -237,8 +247,9 @@ func (replica *Replica) observeCandidate(message *Message) {
 		// not split the vote. Later campaigns do not yield, in case the other cannot win.
 		replica.scheduleCampaign(replica.getCampaignBackoff())
 		index, term := replica.getLastEntry()
-		isBetter := message.Raft.GetIndex() != index || message.Raft.GetLogTerm() != term || replica.isPreferred(message.From, replica.id)
-		replica.election.hasYielded = replica.election.hasYielded || isBetter && replica.election.attemptCount == 1
+		if replica.election.attemptCount == 1 && replica.isBetterCandidate(message.Raft, replica.id, index, term) {
+			replica.election.hasYielded = true
+		}
 	}
 }
 
