@@ -79,6 +79,9 @@ func (tree *Tree) paceFlush(byteCount int) {
 func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*tableBuilder, []liveTable, error) {
 	engine := checkpoint.tree.engine
 	builder := &tableBuilder{engine: engine, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold, pace: checkpoint.tree.paceFlush}
+	for _, buffer := range checkpoint.buffers {
+		builder.expectedBytes += buffer.rawBytes / 2
+	}
 	input := mergeInput{buffers: checkpoint.buffers, tombstones: checkpoint.tombstones, span: span, timestamp: checkpoint.gcThreshold}
 	flushed, err := builder.buildTable(openGarbageFilter(input, base.tables), checkpoint.tree.isClosed.Load)
 	for _, live := range flushed {

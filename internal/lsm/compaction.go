@@ -134,6 +134,7 @@ func (compaction *Compaction) mergeTables() error {
 			others = append(others, live)
 		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
 			input.tables = append(input.tables, live)
+			builder.expectedBytes += live.file.FileBytes - live.garbageBytes
 			builder.isLongLived = builder.isLongLived || live.file.MaxTimestamp >= getMinTimestamp(compaction.inputs).Add(longLivedDuration)
 		}
 	}

@@ -60,9 +60,9 @@ type Engine struct {
 	// trees holds each shard's latest tree, open or closed.
 	trees map[identity.ShardID]*Tree
 
-	bufferBytes                                        atomic.Int64
-	flushedBytes, compactedBytes                       atomic.Int64
-	checkpointCount, compactionCount, copiedBlockCount atomic.Int64
+	bufferBytes                                                         atomic.Int64
+	flushedBytes, compactedBytes                                        atomic.Int64
+	checkpointCount, compactionCount, copiedBlockCount, reusedFileCount atomic.Int64
 }
 
 // TreeSpec identifies a tree and gives the metadata of its next checkpoint. The engine retains its slices.
@@ -318,6 +318,8 @@ type EngineStats struct {
 	CheckpointCount, CompactionCount int64
 	// CopiedBlockCount counts the blocks that compactions wrote without encoding them again.
 	CopiedBlockCount int64
+	// ReusedFileCount counts the tables that overwrote an obsolete one.
+	ReusedFileCount int64
 }
 
 // GetBufferBytes returns EngineStats.BufferBytes. It is one atomic load.
@@ -329,6 +331,7 @@ func (engine *Engine) GetStats() EngineStats {
 		Stats: engine.tables.GetStats(), BufferBytes: engine.bufferBytes.Load(),
 		FlushedBytes: engine.flushedBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
 		CheckpointCount: engine.checkpointCount.Load(), CompactionCount: engine.compactionCount.Load(), CopiedBlockCount: engine.copiedBlockCount.Load(),
+		ReusedFileCount: engine.reusedFileCount.Load(),
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()

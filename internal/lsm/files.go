@@ -21,6 +21,7 @@ type tableFile struct {
 
 	// fileSet.mutex guards these fields.
 	referenceCount int
+	wasSpare       bool
 	// erasedThrough is the file's watermark while no checkpoint accounts for it.
 	erasedThrough hlc.Timestamp
 }
@@ -32,6 +33,7 @@ type fileSet struct {
 	lastNumber table.Number
 	// isFrozen is set once the manifest's durable contents are unknown.
 	isFrozen bool
+	spares   spareSet
 
 	// removalMutex serializes removeObsoleteFiles.
 	removalMutex sync.Mutex
@@ -55,11 +57,17 @@ func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
 	file.erasedThrough = max(file.erasedThrough, erasedThrough)
 }
 
-func (set *fileSet) releaseFile(file *tableFile) {
+// releaseFiles drops one reference to each of files that is not nil, atomically.
+func (set *fileSet) releaseFiles(files ...*tableFile) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if file.referenceCount--; file.referenceCount < 0 {
-		panic(fmt.Sprintf("table %d has a negative reference count", file.number))
+	for _, file := range files {
+		if file == nil {
+			continue
+		}
+		if file.referenceCount--; file.referenceCount < 0 {
+			panic(fmt.Sprintf("table %d has a negative reference count", file.number))
+		}
 	}
 }
 
@@ -101,13 +109,16 @@ func (engine *Engine) removeObsoleteFiles() error {
 	set.removalMutex.Lock()
 	defer set.removalMutex.Unlock()
 	obsolete := set.listObsoleteFiles(engine.manifest)
+	obsolete = slices.DeleteFunc(obsolete, func(file *tableFile) bool {
+		if file.Table != nil {
+			file.ReleaseResources()
+		}
+		return set.keepSpare(file)
+	})
 	if len(obsolete) == 0 {
 		return nil
 	}
 	for _, file := range obsolete {
-		if file.Table != nil {
-			file.EvictBlocks()
-		}
 		if err := engine.tables.RemoveTable(file.number); err != nil {
 			return err
 		}
@@ -149,8 +160,11 @@ type tableBuilder struct {
 	// pace may be nil.
 	pace func(byteCount int)
 
-	file   *tableFile
-	writer *table.Writer
+	// expectedBytes estimates the table's size, to choose a spare.
+	expectedBytes int64
+
+	file, spare *tableFile
+	writer      *table.Writer
 }
 
 func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
@@ -160,7 +174,13 @@ func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 		if builder.isLongLived {
 			compression = table.CompressionSmall
 		}
-		if builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, compression); err != nil {
+		if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
+			builder.engine.reusedFileCount.Add(1)
+			builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, compression)
+		} else {
+			builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, compression)
+		}
+		if err != nil {
 			return err
 		}
 		builder.writer.AfterWrite = builder.pace
@@ -213,8 +233,7 @@ func (builder *tableBuilder) releaseTable() {
 	if builder.writer != nil {
 		builder.writer.Abort()
 	}
-	if builder.file != nil {
-		builder.engine.files.releaseFile(builder.file)
-	}
-	builder.file, builder.writer = nil, nil
+	// After a failure, the new file may still hold the spare's contents. One pass removes both.
+	builder.engine.files.releaseFiles(builder.file, builder.spare)
+	builder.file, builder.spare, builder.writer = nil, nil, nil
 }

@@ -411,6 +411,7 @@ func (model *model) checkErasure() {
 }
 
 func (model *model) reclaimFiles() error {
+	model.engine.LimitSpares(1<<20, model.gcThreshold*hlc.Timestamp(model.random.IntN(4)/3))
 	if err := model.engine.Reclaim(model.gcThreshold); err != nil {
 		return err
 	}
@@ -449,6 +450,7 @@ func (model *model) runOperation() (string, error) {
 
 // finishRun collects all garbage, and checks that only the visible rows remain on disk.
 func (model *model) finishRun() {
+	model.engine.LimitSpares(0, 0)
 	for len(model.views) > 0 {
 		model.releaseOldestView()
 	}

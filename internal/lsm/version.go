@@ -41,7 +41,7 @@ func (current *version) acquireVersion() { current.referenceCount.Add(1) }
 func (current *version) releaseVersion() {
 	if current.referenceCount.Add(-1) == 0 {
 		for _, live := range current.tables {
-			current.engine.files.releaseFile(live.file)
+			current.engine.files.releaseFiles(live.file)
 		}
 	}
 }

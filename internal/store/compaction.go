@@ -41,8 +41,8 @@ func (pacer *pacer) reserveTime(now, cost time.Duration) time.Duration {
 }
 
 type compactionState struct {
-	runningCount int
-	runningBytes int64
+	runningCount             int
+	runningBytes, tableBytes int64
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
 	isSpaceNeeded bool
 	// backlogBytes is the input of the running and the waiting compactions.
@@ -82,6 +82,7 @@ func (store *Store) measureGarbage() {
 	}
 	state := &store.maintenance.compactions
 	wasSpaceNeeded := state.isSpaceNeeded
+	state.tableBytes = tableBytes
 	state.isSpaceNeeded = store.maintenance.isDiskFull || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
 	if state.isSpaceNeeded && !wasSpaceNeeded {
 		for local := range store.listReplicas() {

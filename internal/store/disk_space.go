@@ -25,7 +25,15 @@ type reservingFS struct {
 }
 
 func (system reservingFS) Create(path string) (env.File, error) {
-	file, err := system.FS.Create(path)
+	return system.wrapFile(path, system.FS.Create)
+}
+
+func (system reservingFS) Open(path string) (env.File, error) {
+	return system.wrapFile(path, system.FS.Open)
+}
+
+func (system reservingFS) wrapFile(path string, open func(string) (env.File, error)) (env.File, error) {
+	file, err := open(path)
 	if err != nil || filepath.Ext(path) != ".table" {
 		return file, err
 	}
@@ -49,6 +57,16 @@ func (file reservingFile) WriteAt(data []byte, offset int64) (int, error) {
 	return file.File.WriteAt(data, offset)
 }
 
+// getSpareBytes returns how much disk space obsolete tables may keep for reuse.
+func (store *Store) getSpareBytes() int64 {
+	budgets, usage := store.options.Budgets, store.maintenance.diskUsage
+	spareBytes := max(store.maintenance.compactions.tableBytes/8, budgets.WriteBufferBytes/4)
+	if usage.AvailableBytes < 2*(budgets.getDiskReserve(usage)+uint64(spareBytes)) {
+		return 0
+	}
+	return spareBytes
+}
+
 // reclaimFiles unlinks obsolete files and measures the free space.
 func (store *Store) reclaimFiles() {
 	if store.maintenance.isReclaiming {
@@ -59,6 +77,7 @@ func (store *Store) reclaimFiles() {
 	if len(store.shardsByID) == 0 {
 		target = hlc.MaxTimestamp
 	}
+	store.engine.LimitSpares(store.getSpareBytes(), target)
 	var usage env.DiskUsage
 	store.runTask(env.TaskFlush, func() (err error) {
 		if err = store.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {

@@ -81,8 +81,11 @@ type Table struct {
 	store     *Store
 }
 
-// EvictBlocks frees the table's part of the block cache.
-func (table *Table) EvictBlocks() { table.store.cache.evictTable(table.root) }
+// ReleaseResources frees the table's part of the block cache, and closes its file.
+func (table *Table) ReleaseResources() {
+	table.store.cache.evictTable(table.root)
+	table.store.files.evictFile(table.Number)
+}
 
 type footer struct {
 	root, samples blockHandle

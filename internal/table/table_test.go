@@ -141,7 +141,7 @@ func TestFilterAvoidsMostReadsOfAbsentKeys(t *testing.T) {
 	require.Less(t, store.GetStats().CacheMissCount, int64(5000*3/100))
 }
 
-func TestEvictBlocksEmptiesTheCache(t *testing.T) {
+func TestReleaseResourcesEmptiesTheCache(t *testing.T) {
 	store, _ := newTestStore(1 << 30)
 	table := writeTable(t, store, 1, makeSequentialEntries(20_000, 200))
 	_, err := readRecords(openCursor(table, keyspan.Span{}, ModeBulk))
@@ -150,7 +150,7 @@ func TestEvictBlocksEmptiesTheCache(t *testing.T) {
 	_, err = readRecords(openCursor(table, keyspan.Span{}, ModeForward))
 	require.NoError(t, err)
 	require.Greater(t, store.GetStats().CacheBytes, int64(table.RawBytes))
-	table.EvictBlocks()
+	table.ReleaseResources()
 	require.Zero(t, store.GetStats().CacheBytes)
 }
 

@@ -53,12 +53,13 @@ var writerBufferPool = sync.Pool{New: func() any { return &writerBuffers{} }}
 type Writer struct {
 	// writerBuffers is nil once the writer has ended.
 	*writerBuffers
-	store       *Store
-	number      Number
-	file        env.File
-	collector   propertyCollector
-	height      int
-	compression Compression
+	store         *Store
+	number        Number
+	file          env.File
+	collector     propertyCollector
+	height        int
+	compression   Compression
+	isOverwriting bool
 
 	// AfterWrite, if set, runs after each large write to the file, and may block.
 	AfterWrite func(byteCount int)
@@ -73,7 +74,27 @@ func (store *Store) CreateTable(number Number, compression Compression) (*Writer
 	if err != nil {
 		return nil, fmt.Errorf("create table %d: %w", number, err)
 	}
-	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file, compression: compression}, nil
+	return store.newWriter(number, file, compression), nil
+}
+
+// OverwriteTable is CreateTable in the file of an obsolete table, which must not be open.
+func (store *Store) OverwriteTable(obsolete, number Number, compression Compression) (*Writer, error) {
+	files := &store.files
+	var file env.File
+	err := files.fs.Rename(files.getPath(obsolete), files.getPath(number))
+	if err == nil {
+		file, err = files.fs.Open(files.getPath(number))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("create table %d from table %d: %w", number, obsolete, err)
+	}
+	writer := store.newWriter(number, file, compression)
+	writer.isOverwriting = true
+	return writer, nil
+}
+
+func (store *Store) newWriter(number Number, file env.File, compression Compression) *Writer {
+	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file, compression: compression}
 }
 
 // Add appends entry, which must sort after the previous one.
@@ -157,6 +178,9 @@ func (writer *Writer) Finish() (*Table, error) {
 		writer.recordError(errors.New("it has no entry"))
 	} else {
 		writer.writeEnd()
+	}
+	if writer.err == nil && writer.isOverwriting {
+		writer.recordError(writer.file.Truncate(writer.writtenBytes))
 	}
 	if writer.err == nil {
 		writer.recordError(writer.file.Sync())

@@ -29,10 +29,8 @@ func (fileSystem) Create(path string) (env.File, error) {
 
 func (fileSystem) Open(path string) (env.File, error) { return openFile(path, os.O_RDWR) }
 
-// Remove frees the file's blocks in steps. Discarding those of a large file at once blocks the
-// disk, and with it the log's syncs, for tens of milliseconds.
+// Remove frees the file's blocks in steps, as Truncate does.
 func (fileSystem) Remove(path string) error {
-	const stepBytes = 2 << 20
 	handle, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
 	if err != nil {
 		return os.Remove(path)
@@ -41,12 +39,9 @@ func (fileSystem) Remove(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	// A hard link, as a backup makes, keeps the contents. After an error, closing frees the rest.
 	var status unix.Stat_t
-	if unix.Fstat(int(handle.Fd()), &status) == nil && status.Nlink == 0 {
-		for size := status.Size / stepBytes * stepBytes; size > 0 && err == nil; size -= stepBytes {
-			err = handle.Truncate(size)
-		}
+	if unix.Fstat(int(handle.Fd()), &status) == nil && status.Nlink == 0 { // A hard link keeps the contents.
+		_ = file{handle}.Truncate(0) // After an error, closing frees the rest.
 	}
 	return nil
 }
@@ -113,4 +108,18 @@ func (handle file) GetSize() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// Truncate shrinks a file in steps. Discarding many blocks at once occupies the disk, and so delays
+// the log's syncs, for tens of milliseconds.
+func (handle file) Truncate(size int64) error {
+	const stepBytes = 2 << 20
+	current, err := handle.GetSize()
+	for step := current / stepBytes * stepBytes; step > size && err == nil; step -= stepBytes {
+		err = handle.File.Truncate(step)
+	}
+	if err != nil {
+		return err
+	}
+	return handle.File.Truncate(size)
 }
