@@ -33,6 +33,7 @@ func SplitListener(listener net.Listener) (peers, clients net.Listener) {
 				} else if firstByte == magic[0] {
 					peerBranch.offerConnection(connection)
 				} else {
+					limitUnsentBytes(connection)
 					clientBranch.offerConnection(connection)
 				}
 			}()
@@ -70,6 +71,16 @@ func peekFirstByte(connection net.Conn) (byte, error) {
 		return !errors.Is(peekErr, unix.EAGAIN)
 	})
 	return buffer[0], errors.Join(err, connection.SetReadDeadline(time.Time{}))
+}
+
+// limitUnsentBytes lets the server notice a slow client before the kernel holds seconds of responses.
+// If that fails, the connection only buffers more.
+func limitUnsentBytes(connection net.Conn) {
+	if rawConnection, err := connection.(syscall.Conn).SyscallConn(); err == nil {
+		_ = rawConnection.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
+		})
+	}
 }
 
 type branchListener struct {

@@ -141,6 +141,7 @@ func (loop *Loop) Stop() {
 // waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
 	var interval time.Duration
+	loop.pacer.hasSlowRequests = loop.stretcher.getLatency() > max(settlingTime, latencyDivisor*loop.cycleInterval)
 	if loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now()) {
 		interval = loop.stretcher.stretchInterval(loop.cycleInterval)
 	} else if loop.poller.attachToRuntime() != nil {

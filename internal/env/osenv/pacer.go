@@ -46,7 +46,10 @@ type pacer struct {
 	stage  pacingStage
 	// isProbing is set from the start of a period with a probe until the end of the probe.
 	isProbing, isSettled, isSteadyPaced bool
-	lossScore                           int
+	// hasSlowRequests is set while requests take longer than settlingTime. A probe then measures
+	// noise, and is not needed: the interval is a small part of their latency.
+	hasSlowRequests bool
+	lossScore       int
 
 	periodRequestCount, cycleRequestCount int
 	// hasConcurrency is set if a cycle of the period had more than one request.
@@ -89,6 +92,8 @@ func (pacer *pacer) startPeriod(period int64) {
 		(pacer.lossScore > 0 || period%periodsPerSteadyProbe == 0)
 	if !isLoaded {
 		pacer.isSteadyPaced, pacer.lossScore = false, initialLossScore
+	} else if pacer.hasSlowRequests {
+		pacer.isSteadyPaced, pacer.isProbing, pacer.lossScore = true, false, min(pacer.lossScore, lossScoreLimit-1)
 	}
 }
 

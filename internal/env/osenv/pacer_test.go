@@ -55,6 +55,17 @@ func TestPacerFollowsTheKindOfLoad(t *testing.T) {
 	}
 }
 
+func TestSlowRequestsArePacedWithoutProbes(t *testing.T) {
+	model := newPacerModel()
+	model.pacer.hasSlowRequests = true
+	model.measurePacedShare(2*time.Second, 3000, 9000)
+	require.Equal(t, 1.0, model.measurePacedShare(time.Minute, 3000, 9000))
+
+	model.pacer.hasSlowRequests = false
+	model.measurePacedShare(2*time.Second, 3000, 9000)
+	require.Less(t, model.measurePacedShare(time.Minute, 3000, 9000), 0.02)
+}
+
 func TestSequentialClientIsNeverDelayed(t *testing.T) {
 	model := newPacerModel()
 	for range 100_000 {

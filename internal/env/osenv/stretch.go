@@ -30,13 +30,17 @@ func (stretcher *stretcher) recordCycle(duration time.Duration) {
 	stretcher.cycleTime += (min(duration, maxStretchedInterval) - stretcher.cycleTime) / stretchSampleCount
 }
 
+func (stretcher *stretcher) getLatency() time.Duration {
+	return time.Duration(stretcher.latency.Load())
+}
+
 // recordLatency is safe for concurrent use.
 func (stretcher *stretcher) recordLatency(latency time.Duration) {
-	mean := time.Duration(stretcher.latency.Load())
+	mean := stretcher.getLatency()
 	stretcher.latency.Store(int64(mean + (min(latency, 2*mean+time.Millisecond, 2*latencyDivisor*maxStretchedInterval)-mean)/stretchSampleCount))
 }
 
 func (stretcher *stretcher) stretchInterval(interval time.Duration) time.Duration {
 	return max(interval, min(time.Duration(cycleTimeFactor*float64(stretcher.cycleTime)),
-		time.Duration(stretcher.latency.Load())/latencyDivisor, maxStretchedInterval))
+		stretcher.getLatency()/latencyDivisor, maxStretchedInterval))
 }
