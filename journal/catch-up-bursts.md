@@ -24,4 +24,4 @@ failure detector's timer was late by 1.5 s in total.
 The leaders of a node now spend at most a quarter of the loop's time on such reads, 128 entries at a time.
 Raft has no asynchronous read, but it accepts an empty result, and the host resumes it with a synthetic
 heartbeat response. A limit in entries per second was rejected, because one entry costs from 1 µs in the
-page cache to a disk seek.
+page cache to a disk seek. The same fault then gave a longest write of 0.44 s.

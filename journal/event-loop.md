@@ -107,4 +107,4 @@ of 500 µs, 750 µs and 1 ms that should have decided it were spoiled by the hos
 On 18 nodes with 375 replicas and 2,083 write calls per second each, the cost was 319 µs (308-352) at 1 ms
 and 296 µs (285-307) at 2 ms, on a noisy host. The target of 250 is missed. A 12-node profile has 46% in
 Raft, the replicas and the loop's own work, 10% in peer sockets, 9% in log syncs, 9% in gRPC and 11% in the
-scheduler. Stretching the interval when wake-ups are late has a unit test, but no measurement of its own.
+scheduler. [packets.md](packets.md) continues with the interval on saturated machines.

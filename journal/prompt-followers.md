@@ -34,3 +34,32 @@ The first row ran with a load generator that stalled, so only its ratio is meani
 Keep both. Prompt followers cut socket writes by 27% to 38% at no measured cost, and the read
 confirmations use the same choice, which replaced a separate "fastest two" mechanism. The cost is in
 failure handling: when a neighbor stops, commits take up to 40 ms until the next tick notices.
+
+## Merged appends
+
+A lazy append saved a packet, but no processing: at 28 writes per second and shard, each entry was still
+a message, a Raft step, a log record and a response on all four followers. The leader now merges 100 ms of
+entries into one append. A 10 ms check hedges to all followers when a commit or a confirmation is later
+than the mean latency allows, which also shortened the 40 ms above.
+
+| 24 two-core virtual machines, fleet rate, one run each | Messages/s per node | Write p50 / p99, median generator |
+|---|---|---|
+| Before | 22,100 | 45 / 224 ms |
+| Merged appends | 20,800 | 49 / 186 ms |
+| Merged appends, 4 ms cycles | 18,200 | 52 / 178 ms |
+| The same, never hedging or marking a peer slow | 16,900 | 56 / 209 ms |
+
+The gain is smaller than the 25% that I expected. Read confirmations are nearly half of the messages,
+and a peer that is marked slow makes all followers of its shards prompt. The process's CPU did not change
+measurably on these machines. Hedging stays, because it is what bounds the wait for a stopped neighbor.
+
+Holding entries back had three consequences, of which I had foreseen only the first:
+
+- After the leader fails, only its neighbors can win. They now campaign first.
+- A held append must not take the commit index of a later term, which may cover other entries.
+- A neighbor that had just sealed and truncated its only log segment, and was then elected, had to send
+  snapshots for 19 entries: 675 ms instead of 588 in the test with two paused nodes. Such a segment now stays
+  for a second. Two versions of that delay stopped erasure in the simulation, where the log rotates more often
+  than maintenance runs; the last delays only the segment that was really sealed.
+
+Applying every 200 ms instead of 50 on followers saved 0.6% of the profile, and was dropped.

@@ -20,7 +20,7 @@ The saved logs and counters, and a rehearsal on 24 servers with the longest writ
 
 | Symptom | Cause | Change |
 |---|---|---|
-| One generator's calls to one node timed out for four minutes | That node had refused 164,529 scans as overloaded, and its mean request took 1 s, against 50 ms elsewhere. Most likely one connection carried less than the 15 MB/s that a hot channel's reads need; why is unknown. Its rows could fill the node's whole response budget, 200 MB, with the responses to writes behind them. The earlier fix, reconnecting a silent stream, missed this: the stream was never silent. | A stream that falls 250 ms behind queues at most 1 MiB more. |
+| One generator's calls to one node timed out for four minutes | That node had refused 164,529 scans as overloaded, and its mean request took 1 s, against 50 ms elsewhere. A rehearsal reproduced it: a generator's machine lost over a third of its cores to its host, and its tunnel could not carry the read results. Its connections had round trips of 0.3 to 1 s and up to 14% retransmission. Such a connection's rows could fill the node's whole response budget, 200 MB, with the responses to writes behind them. The earlier fix, reconnecting a silent stream, missed this: the stream was never silent. | A stream that falls 250 ms behind queues at most 1 MiB more, so other clients are not refused. The slow client's own calls still time out. |
 | Eight nodes stalled for 4 s at once | Their loops and their log syncs were late together, which points to their host. Their peers declared the worst of them down and up about five times. | None here. |
 | Writes of 3.6 s when a zone was cut off | Only cross-shard writes. A coordinator does not watch most participants, so it waited 0.6 s for the old leader, then 1.2 s for another voter in the same zone, and the write aborted. | After 150 ms of silence it asks the other voters who leads. In virtual time, 90 of 90 such writes finish within 1 s, instead of 75. |
 | Writes of 3.1 s when the zone returned | [Catch-up reads](catch-up-bursts.md) on the leaders' loops. | They are paced. |

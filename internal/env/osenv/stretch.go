@@ -7,7 +7,7 @@ import (
 
 // Where packets and wake-ups are expensive, a longer interval saves more waiting than it adds. It
 // grows only while the loop is busy, and only as a part of the latency that requests have anyway.
-// See journal/event-loop.md.
+// See journal/packets.md.
 const (
 	maxStretchedInterval = 8 * time.Millisecond
 	// cycleTimeFactor leaves the loop idle for a third of the interval.
