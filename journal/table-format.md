@@ -53,7 +53,6 @@ tables. Blocks of 4 KiB doubled superfast's time per row; 16 KiB gained nothing.
 - **Direct I/O** writes at 0.18 instead of 0.65 ns per byte, but compaction then reads at 0.17 instead of 0.07, and each block
   of a new table is a disk read for the first scan.
 - **`mmap`** instead of `pread`: 0.8 against 1.2 µs for a random 2 KiB, on the 4% of scans that miss the cache.
-- **Copying unchanged blocks in compaction.** Edits and deletes touch nearly every young block, and the old rows that survive
-  are mostly in cold channels, whose blocks interleave with the newer table's.
-- **Shipping the leader's tables.** A follower would save decoding, merging and compressing, and pay for the network
-  instead; the write remains. It would also copy one replica's compaction bug to all five.
+
+Copying unchanged blocks was [built later](table-writes-and-log-syncs.md#less-rewriting), and shipping the leader's tables
+was [measured](table-shipping.md).

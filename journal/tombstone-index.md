@@ -57,3 +57,13 @@ staircase that crosses a bound at nearly every row, is now at the limit of 2.0 t
 Draining 50,000 range deletes with 256 MiB of writes first took 2.9 s. I suspected the index, but it accounted for 0.15 s;
 86% was in the write buffer's B-tree. With the redesigned buffer, `BenchmarkDrainBacklog` takes 0.5 to 0.8 s without a read,
 and 1.0 to 2.0 s with the first read, on a machine with a load average of 200.
+
+## A ceiling before the search
+
+That left no slack, so a read now first asks for the highest cutoff anywhere in the tier-0 nodes around its keys, at any
+read timestamp. It is one array lookup for 64 leaves, and touches no bounds or history. A row that survived a purge is
+newer than it, so the ceiling usually decides, and a scan skips its first exact search too.
+
+In three alternating pairs of `BenchmarkOverlap` on a busy machine, the worst median ratio over the earlier shapes fell from
+1.96 to 1.37. The ceiling cannot help old rows that lie between newer tombstones. I added that shape, `gaps`; its worst
+ratio was 1.70 before and 1.83 after.
