@@ -1,0 +1,53 @@
+# The wait after a leader fails
+
+## Problem
+
+At 80% of peak load, writes waited up to 979 ms after a partition and 934 ms after a disk stall, against a limit of 800.
+
+A trace of real processes split one such wait: 430 ms of detection, 6 ms from the PreVote to the new leader, and
+about 180 ms for the client's route poll and the backlog. So the common case is detection, and the misses were
+elections that failed at first. `TestLeaderFailureUnderLoad` finds those in virtual time, with nodes whose heartbeats are
+out of phase.
+
+## Changes
+
+Mean / longest time to the next acknowledged write, in ms, over 100 trials. Each row adds to the one above.
+
+| Change | Kill | Pause | Cannot send | Cannot receive | Stalled disk | Two paused |
+|---|---|---|---|---|---|---|
+| Before | 11 / 132 | 512 / 613 | 513 / 627 | 1,151 / 1,832 | 560 / 607 | 529 / 628 |
+| Ignore a leader that cannot receive | same | same | same | 612 / 684 | same | same |
+| Keep a PreVote that precedes the voter's own detection | 10 / 25 | 474 / 542 | 473 / 542 | 581 / 657 | same | 492 / 588 |
+| A sync of 300 ms is a stall if the peers' are faster | | | | | 354 / 412 | |
+
+After lazy followers began to get merged appends, over 640 trials:
+
+| Change | Kill | Pause | Cannot send | Cannot receive | Stalled disk | Two paused |
+|---|---|---|---|---|---|---|
+| Before | 10 / 27 | 473 / 592 | 470 / 669 | 577 / 787 | 360 / 415 | 488 / 734 |
+| Of two crossing candidates, the worse yields | 10 / 29 | 471 / 549 | 473 / 592 | 578 / 744 | 361 / 422 | 486 / 559 |
+| A peer is down as soon as its heartbeat says that it hears nothing | 10 / 38 | 474 / 738 | 472 / 564 | 478 / 589 | 357 / 415 | 488 / 563 |
+| Keep the best early PreVote, in the order that decides who yields | 10 / 27 | 472 / 617 | 471 / 668 | 477 / 592 | 359 / 421 | 488 / 621 |
+
+The longest of 640 is one campaign backoff more or less, by chance. The timeout stays at 500 ms: a shorter one would buy
+its difference with needless elections.
+
+In clusters where a coordinator does not watch its participants, two writes of 90 took 1.4 s. They had learned of the new
+term before it had a leader, and responses carried a route only if the term differed; one retry then went back to the
+silent node. Both are fixed. The client also polls a node that left a poll unanswered only as a last choice.
+
+## What failed
+
+- Ignoring every leader that is down, not only one that is heard, dropped the appends of leaders that had merely stalled.
+  Large entries and elections were repeated on starved nodes.
+- Answering all early PreVotes let two candidates pass, and raised the p99 of a pause from 543 to 592 ms.
+- A stagger of 10 ms instead of 25 changed no mean by more than 4 ms.
+- With the 300 ms threshold, a stalled loop looked like a stalled disk under overload, because a sync ends on the loop.
+  Disks that stall together also made their nodes hand leaderships to each other, a heartbeat before they knew.
+
+## Overload
+
+At five times the peak, waits still reached 10 s after the client had begun to refuse calls, and in two runs of three the last
+backlog outlasted the 5 s allowed. A connection may queue without limit for 10 s, for the sake of outages, and earned those 10 s again
+as soon as it had drained. Remembering the overload per connection changed nothing: the backlog moved to the next one.
+Remembered per client, the longest wait in the last 10 s of the overload was 2.7 s, in one run.
