@@ -50,4 +50,4 @@ silent node. Both are fixed. The client also polls a node that left a poll unans
 At five times the peak, waits still reached 10 s after the client had begun to refuse calls, and in two runs of three the last
 backlog outlasted the 5 s allowed. A connection may queue without limit for 10 s, for the sake of outages, and earned those 10 s again
 as soon as it had drained. Remembering the overload per connection changed nothing: the backlog moved to the next one.
-Remembered per client, the longest wait in the last 10 s of the overload was 2.7 s, in one run.
+Remembered per client, the longest wait in the last 7 s of the overload was 2.7 s, in one run.
