@@ -105,9 +105,13 @@ func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFi
 }
 
 func (engine *Engine) removeObsoleteFiles() error {
+	engine.files.removalMutex.Lock()
+	defer engine.files.removalMutex.Unlock()
+	return engine.removeObsoleteFilesLocked()
+}
+
+func (engine *Engine) removeObsoleteFilesLocked() error {
 	set := &engine.files
-	set.removalMutex.Lock()
-	defer set.removalMutex.Unlock()
 	obsolete := set.listObsoleteFiles(engine.manifest)
 	obsolete = slices.DeleteFunc(obsolete, func(file *tableFile) bool {
 		if file.Table != nil {
@@ -134,9 +138,13 @@ func (engine *Engine) removeObsoleteFiles() error {
 	return nil
 }
 
-// tryRemoveObsoleteFiles leaves errors to Reclaim, because the caller's own work is done.
+// tryRemoveObsoleteFiles leaves errors and waiting to Reclaim, because the caller's own work is done.
 func (engine *Engine) tryRemoveObsoleteFiles() {
-	if err := engine.removeObsoleteFiles(); err != nil {
+	if !engine.files.removalMutex.TryLock() {
+		return
+	}
+	defer engine.files.removalMutex.Unlock()
+	if err := engine.removeObsoleteFilesLocked(); err != nil {
 		engine.options.Logger.Warn("cannot remove obsolete tables", "error", err)
 	}
 }

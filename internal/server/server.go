@@ -90,6 +90,7 @@ const minHugePageMemoryBytes = 1 << 30
 func Run(ctx context.Context, config Config) error {
 	if config.MemoryBytes >= minHugePageMemoryBytes {
 		go osenv.EnableHugePages(config.MemoryBytes / 4 * 3).PopulateAhead(ctx)
+		go osenv.StabilizeHeapGoal(ctx)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The resident part of the executable is outside the runtime's limit.

@@ -105,7 +105,8 @@ func (store *Store) startCompactions() {
 			continue
 		}
 		plan := local.replica.GetMachine().GetTree().PlanCompaction(lsm.PlanOptions{
-			EraseThrough: store.getShardErasureTarget(local.id, physicalTime), ToleratesGarbage: !state.isSpaceNeeded,
+			EraseThrough:     store.getShardErasureTarget(local.id, local.replica.GetCheckpointState().GCThreshold, physicalTime),
+			ToleratesGarbage: !state.isSpaceNeeded,
 		})
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})

@@ -14,8 +14,8 @@ import (
 //
 //	0        History   +1                 +5       +6       +7      ErasureDeadline
 //	|-----------|-------|------------------|--------|--------|--------|
-//	 readable    GC threshold passes        shards start      compaction and
-//	                                        to rewrite it     reporting finish
+//	 readable    GC threshold passes        the last shard    compaction and
+//	                                        starts to rewrite reporting finish
 
 // minErasureReserve is the time for the last step that a short deadline must still leave: a sweep
 // and three reporting epochs.
@@ -42,25 +42,31 @@ func (store *Store) getScheduledErasureTarget(physicalTime hlc.Timestamp) hlc.Ti
 	return physicalTime.Add(min(max(2*slack, minErasureReserve), 5*slack) - store.options.ErasureDeadline)
 }
 
-// getShardErasureTarget is ahead of the node's target by up to one unit of slack, so that shards,
-// and the replicas of one shard, rewrite their tables at different times.
-func (store *Store) getShardErasureTarget(id identity.ShardID, physicalTime hlc.Timestamp) hlc.Timestamp {
-	const stepCount = 64
-	step := (uint64(id)*37 + uint64(store.options.NodeID)*13) % stepCount
-	scheduled := store.getScheduledErasureTarget(physicalTime).Add(store.getErasureSlack() / stepCount * time.Duration(step))
-	return max(scheduled, store.maintenance.reportedErasedThrough)
+// getGCInterval returns the step by which leaders advance the GC threshold.
+func (store *Store) getGCInterval() time.Duration {
+	return min(store.getErasureSlack(), max(store.options.History/8, sweepInterval))
+}
+
+// getShardErasureTarget returns the watermark that a replica should reach, given its GC threshold. It
+// rises in steps, as far apart as the node's target permits. Their phase differs between shards, and
+// between the replicas of one shard, so that rewriting is spread over the whole period.
+func (store *Store) getShardErasureTarget(id identity.ShardID, gcThreshold, physicalTime hlc.Timestamp) hlc.Timestamp {
+	const phaseCount = 64
+	lag := time.Duration(physicalTime - store.getScheduledErasureTarget(physicalTime))
+	period := hlc.Timestamp(max(lag-store.options.History-store.getGCInterval()-store.getErasureSlack()/2, 1))
+	phase := period / phaseCount * hlc.Timestamp((uint64(id)*37+uint64(store.options.NodeID)*13)%phaseCount)
+	return max(gcThreshold-min((gcThreshold+phase)%period, gcThreshold), store.getErasureTarget(physicalTime))
 }
 
 // advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
 func (store *Store) advanceErasure(local *localShard, physicalTime hlc.Timestamp) {
-	target := store.getShardErasureTarget(local.id, physicalTime)
-	if local.replica.GetMachine().GetTree().GetErasedThrough() >= target {
-		return
-	}
 	published, applied := local.replica.GetCheckpointState().GCThreshold, local.replica.GetState().GCThreshold
-	if published < applied {
+	target := store.getShardErasureTarget(local.id, applied, physicalTime)
+	switch {
+	case local.replica.GetMachine().GetTree().GetErasedThrough() >= target:
+	case published < min(applied, target):
 		local.replica.RequestCheckpoint()
-	} else {
+	default:
 		local.needsCompaction = true
 	}
 }
@@ -72,7 +78,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	if version := store.maintenance.clusterVersion; state.ClusterVersion < version {
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, ignoreResult)
 	}
-	interval := min(store.getErasureSlack(), max(store.options.History/8, sweepInterval))
+	interval := store.getGCInterval()
 	threshold := physicalTime.Add(-store.options.History)
 	if hold := store.maintenance.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
 		threshold = min(threshold, hold)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -110,13 +111,15 @@ func (handle file) GetSize() (int64, error) {
 	return info.Size(), nil
 }
 
-// Truncate shrinks a file in steps. Discarding many blocks at once occupies the disk, and so delays
+// Truncate shrinks a file in steps, which take half of the time. Discarding many blocks at once occupies the disk, and so delays
 // the log's syncs, for tens of milliseconds.
 func (handle file) Truncate(size int64) error {
 	const stepBytes = 2 << 20
 	current, err := handle.GetSize()
 	for step := current / stepBytes * stepBytes; step > size && err == nil; step -= stepBytes {
+		startTime := time.Now()
 		err = handle.File.Truncate(step)
+		time.Sleep(time.Since(startTime))
 	}
 	if err != nil {
 		return err
