@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"internal/shard", "internal/rpc", "internal/routing", "internal/security"},
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},
-	{"internal/table"},
+	{"internal/table", "internal/framed"},
 	{"api", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/bufferpool", "internal/version"},
 }

@@ -44,7 +44,10 @@ type Options struct {
 	// MaxPendingCalls and MaxPendingBytes limit the unanswered calls and their encoded size.
 	// A call above either limit fails at once with ErrOverloaded.
 	MaxPendingCalls, MaxPendingBytes int
-	// DialOptions are added to those of every gRPC connection.
+	// UsesGRPCStream sends reads and writes over gRPC, for a path through an HTTP proxy. It is off
+	// because a direct connection to each node costs less CPU and latency (journal/client-stream.md).
+	UsesGRPCStream bool
+	// DialOptions are added to those of every gRPC connection. Any option implies UsesGRPCStream.
 	DialOptions []grpc.DialOption
 }
 

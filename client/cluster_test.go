@@ -31,6 +31,19 @@ func dialWithLongTimeout(t *testing.T) *client.Client {
 	return db
 }
 
+func TestGRPCStreamReachesTheCluster(t *testing.T) {
+	db, err := client.Dial(t.Context(), client.Options{Endpoints: strings.Split(os.Getenv("TIDEMARK_ENDPOINTS"), ","), UsesGRPCStream: true})
+	require.NoError(t, err)
+	defer db.Close()
+	key, expected := []byte("grpc/key"), []byte(strings.Repeat("value", 1000))
+	_, err = db.Put(t.Context(), key, expected)
+	require.NoError(t, err)
+	page, err := db.ScanPage(t.Context(), client.NewPrefixSpan(key), client.ScanOptions{})
+	require.NoError(t, err)
+	require.Len(t, page.Rows, 1)
+	require.Equal(t, expected, page.Rows[0].Value)
+}
+
 func drawKey(random *rand.Rand) string { return fmt.Sprintf("m/%02d", random.IntN(100)) }
 
 func drawSpan(random *rand.Rand) client.Span {

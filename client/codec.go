@@ -28,11 +28,11 @@ type streamCodec struct{}
 func (streamCodec) Name() string { return "proto" }
 
 func (streamCodec) Marshal(message any) (mem.BufferSlice, error) {
-	buffer, isBuffer := message.(mem.Buffer)
+	buffer, isBuffer := message.(mem.BufferSlice)
 	if !isBuffer {
-		return nil, fmt.Errorf("encode request batch: message has type %T, expected mem.Buffer", message)
+		return nil, fmt.Errorf("encode request batch: message has type %T, expected mem.BufferSlice", message)
 	}
-	return mem.BufferSlice{buffer}, nil
+	return buffer, nil
 }
 
 func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
@@ -40,10 +40,18 @@ func (streamCodec) Unmarshal(data mem.BufferSlice, message any) error {
 	if !isBatch {
 		return fmt.Errorf("decode response batch: message has type %T, expected *receivedBatch", message)
 	}
-	batch.buffer = slices.Grow(batch.buffer[:0], data.Len())[:data.Len()]
-	data.CopyTo(batch.buffer)
+	data.CopyTo(batch.resizeBuffer(data.Len()))
+	return batch.decodeBuffer()
+}
+
+func (batch *receivedBatch) resizeBuffer(length int) []byte {
+	batch.buffer = slices.Grow(batch.buffer[:0], length)[:length]
+	return batch.buffer
+}
+
+func (batch *receivedBatch) decodeBuffer() error {
 	clear(batch.Responses)
-	batch.Responses = batch.Responses[:0]
+	batch.Responses, batch.BatchIntervalMicroseconds = batch.Responses[:0], 0
 	return batch.UnmarshalVTUnsafe(batch.buffer)
 }
 

@@ -282,7 +282,7 @@ func (connection *connection) runSession() error {
 	connection.channel, connection.endSession = channel, cancel
 	connection.mutex.Unlock()
 	connection.waitingSince.Store(int64(connection.client.getTime()))
-	stream, err := pb.NewKeyValueClient(channel).Stream(ctx, grpc.ForceCodecV2(streamCodec{}))
+	stream, err := connection.client.openTransport(ctx, connection.address, channel)
 	if err == nil {
 		connection.setDownCause(nil)
 		sender.Go(func() { connection.sendBatches(ctx, stream) })
@@ -295,7 +295,7 @@ func (connection *connection) runSession() error {
 }
 
 // sendBatches returns when the stream fails; receiveBatches then gets the error.
-func (connection *connection) sendBatches(ctx context.Context, stream grpc.ClientStream) {
+func (connection *connection) sendBatches(ctx context.Context, stream streamTransport) {
 	var attempts []attempt
 	for {
 		var size int
@@ -317,7 +317,7 @@ func (connection *connection) sendBatches(ctx context.Context, stream grpc.Clien
 		if connection.waitingSince.Load() == 0 {
 			connection.waitingSince.Store(int64(connection.client.getTime()))
 		}
-		if stream.SendMsg(mem.NewBuffer(buffer, pool)) != nil {
+		if stream.sendBatch(mem.BufferSlice{mem.NewBuffer(buffer, pool)}) != nil {
 			return
 		}
 		if size < maxPacedBatchBytes {
@@ -341,11 +341,11 @@ func (connection *connection) takeAttempts(attempts []attempt) (taken []attempt,
 	return attempts, size
 }
 
-func (connection *connection) receiveBatches(stream grpc.ClientStream) error {
+func (connection *connection) receiveBatches(stream streamTransport) error {
 	var calls []*call
 	var batch receivedBatch
 	for {
-		if err := stream.RecvMsg(&batch); err != nil {
+		if err := stream.receiveBatch(&batch); err != nil {
 			return err
 		}
 		connection.waitingSince.Store(0)

@@ -62,6 +62,7 @@ func startScriptedCluster(t *testing.T, script func(node uint32, request *pb.Req
 func (cluster *scriptedCluster) dial(t *testing.T, options Options) *Client {
 	t.Helper()
 	options.Endpoints = append(options.Endpoints, cluster.addresses[2].Address)
+	options.UsesGRPCStream = true
 	client, err := Dial(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -10,6 +10,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/wilvane/tidemark/internal/framed"
 )
 
 const (
@@ -18,19 +20,21 @@ const (
 	http2Prefix = "PRI "
 )
 
-// clientRouter divides client connections between gRPC, which is HTTP/2, and the HTTP/1 pages.
+// clientRouter divides client connections among gRPC, which is HTTP/2, the framed stream and the HTTP/1 pages.
 type clientRouter struct {
-	listener                         net.Listener
-	tlsConfig                        *tls.Config
-	grpcConnections, httpConnections chan net.Conn
+	listener                                            net.Listener
+	tlsConfig                                           *tls.Config
+	grpcConnections, framedConnections, httpConnections chan net.Conn
 }
 
 func newClientRouter(listener net.Listener, tlsConfig *tls.Config) *clientRouter {
-	router := &clientRouter{listener: listener, grpcConnections: make(chan net.Conn), httpConnections: make(chan net.Conn)}
+	router := &clientRouter{
+		listener: listener, grpcConnections: make(chan net.Conn), framedConnections: make(chan net.Conn), httpConnections: make(chan net.Conn),
+	}
 	if tlsConfig != nil {
 		// Browsers and scrapers offer both protocols; gRPC offers only the second.
 		router.tlsConfig = tlsConfig.Clone()
-		router.tlsConfig.NextProtos = []string{"http/1.1", "h2"}
+		router.tlsConfig.NextProtos = []string{"http/1.1", "h2", framed.Protocol}
 	}
 	return router
 }
@@ -62,15 +66,21 @@ func (router *clientRouter) selectProtocol(connection net.Conn) (net.Conn, chan 
 	if router.tlsConfig != nil {
 		secured := tls.Server(connection, router.tlsConfig)
 		err := secured.Handshake()
-		if secured.ConnectionState().NegotiatedProtocol == "h2" {
+		switch secured.ConnectionState().NegotiatedProtocol {
+		case "h2":
 			return secured, router.grpcConnections, err
+		case framed.Protocol:
+			return secured, router.framedConnections, err
 		}
 		return secured, router.httpConnections, err
 	}
 	prefixed := &prefixedConnection{Conn: connection, prefix: make([]byte, len(http2Prefix))}
 	_, err := io.ReadFull(connection, prefixed.prefix)
-	if string(prefixed.prefix) == http2Prefix {
+	switch string(prefixed.prefix) {
+	case http2Prefix:
 		return prefixed, router.grpcConnections, err
+	case framed.Prefix:
+		return connection, router.framedConnections, err
 	}
 	return prefixed, router.httpConnections, err
 }
@@ -126,8 +136,8 @@ type routedCredentials struct {
 	slots chan struct{}
 }
 
-func newRoutedCredentials(budgetBytes int64) routedCredentials {
-	return routedCredentials{insecure.NewCredentials(), newInboundSlots(budgetBytes)}
+func newRoutedCredentials(slots chan struct{}) routedCredentials {
+	return routedCredentials{insecure.NewCredentials(), slots}
 }
 
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -68,10 +69,12 @@ type Server struct {
 	// serve runs an admitted request, on the loop. A service may wrap it.
 	serve func(*pb.Request, func(*pb.Response))
 	// authorizer is nil if every caller may do everything. A service may set it.
-	authorizer Authorizer
-	grpcServer *grpc.Server
+	authorizer   Authorizer
+	grpcServer   *grpc.Server
+	framedServer *framedServer
 
 	requestBudget, responseBudget byteBudget
+	inboundSlots                  chan struct{}
 	unflushedStreams              streamSet
 	metrics                       *metrics
 }
@@ -100,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
 	server.requestBudget.limitBytes = config.MemoryBytes / budgetShare
 	server.responseBudget.limitBytes = config.MemoryBytes / budgetShare
+	server.inboundSlots = newInboundSlots(server.requestBudget.limitBytes)
 	server.metrics = newMetrics(server)
 	server.setStartupReason("it is looking for its cluster")
 	ctx, server.fail = context.WithCancelCause(ctx)
@@ -139,9 +143,11 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	httpServer := server.newHTTPServer()
 	go func() { _ = httpServer.Serve(router.newListener(router.httpConnections)) }()
 	defer httpServer.Close()
+	server.framedServer = server.startFramedServer(router.newListener(router.framedConnections))
+	defer server.framedServer.stopAfter(0)
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.requestBudget.limitBytes)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.inboundSlots)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
 	pb.RegisterFormationServer(startupServer, &formationService{server: server})
@@ -264,7 +270,7 @@ func (server *Server) newGRPCServer() *grpc.Server {
 	// Workers keep their stacks, which a new goroutine for each unary call would have to grow.
 	const workerCount = 256
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newRoutedCredentials(server.requestBudget.limitBytes)),
+		grpc.Creds(newRoutedCredentials(server.inboundSlots)),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(bufferpool.Shared),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),
@@ -298,7 +304,10 @@ func (server *Server) stop() error {
 	}
 	forcedStop := time.AfterFunc(stopGracePeriod, server.grpcServer.Stop)
 	defer forcedStop.Stop()
-	server.grpcServer.GracefulStop()
+	var grpcStop sync.WaitGroup
+	grpcStop.Go(server.grpcServer.GracefulStop)
+	server.framedServer.stopAfter(stopGracePeriod)
+	grpcStop.Wait()
 	server.loop.Stop()
 	server.network.Close()
 	server.executor.Close()

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
@@ -32,13 +30,13 @@ type streamCall struct {
 	isDirect bool
 }
 
-// clientStream serves one Stream call. One goroutine receives, and posts each batch to the loop
+// clientStream serves one stream of batches. One goroutine receives, and posts each batch to the loop
 // as one callback. Whatever produces a response also encodes it, while it is in that core's cache.
 // Another goroutine sends the batches that have accumulated.
 type clientStream struct {
-	server     *Server
-	grpcStream grpc.ServerStream
-	caller     Caller
+	server    *Server
+	transport streamTransport
+	caller    Caller
 
 	mutex sync.Mutex
 	// canSend wakes the sender, and canReceive the receiver.
@@ -59,9 +57,8 @@ type clientStream struct {
 	isUnflushed bool
 }
 
-// Stream implements pb.KeyValueServer.
-func (service *keyValueService) Stream(grpcStream grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
-	stream := &clientStream{server: service.server, grpcStream: grpcStream, caller: getCaller(grpcStream.Context())}
+func (server *Server) serveStream(transport streamTransport, caller Caller) error {
+	stream := &clientStream{server: server, transport: transport, caller: caller}
 	stream.canSend.L, stream.canReceive.L = &stream.mutex, &stream.mutex
 	go func() {
 		// The receiver ends with the stream, which returning from this method cancels.
@@ -80,13 +77,12 @@ func (stream *clientStream) receiveRequests() error {
 		request *pb.Request
 		respond func(*pb.Response)
 	}
-	server, connection := stream.server, getConnection(stream.grpcStream.Context())
+	server := stream.server
 	var batch requestBatch
 	for {
-		if err := stream.grpcStream.RecvMsg(&batch); err != nil {
+		if err := stream.transport.receiveBatch(&batch); err != nil {
 			return err
 		}
-		connection.recordMessage(batch.messageBytes)
 		stream.mutex.Lock()
 		for stream.queuedCount >= maxUnsentResponseCount && !stream.isClosed {
 			stream.canReceive.Wait()
@@ -211,7 +207,7 @@ func (stream *clientStream) sendResponses() error {
 
 		var err error
 		for index := 0; index < len(batches) && err == nil; index++ {
-			err = stream.grpcStream.SendMsg(batches[index].finishMessage(uint64(stream.server.getBatchInterval().Microseconds())))
+			err = stream.transport.sendBatch(batches[index].finishMessage(uint64(stream.server.getBatchInterval().Microseconds())))
 		}
 		clear(batches)
 		stream.server.responseBudget.release(rowBytes)

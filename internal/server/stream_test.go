@@ -22,7 +22,7 @@ func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, 
 	require.NoError(t, err)
 	go loop.Run()
 	t.Cleanup(loop.Stop)
-	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
+	server := &Server{loop: loop, serve: serve, inboundSlots: newInboundSlots(budgetBytes), startTime: time.Now()}
 	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
 	server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})

@@ -1,0 +1,110 @@
+// Package framed carries the messages of the KeyValue stream without HTTP/2. That saves a copy of
+// every page, and half of the hand-offs between goroutines. docs/formats/client-stream.md has the format.
+package framed
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+
+	"google.golang.org/grpc/mem"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+const (
+	// Prefix begins a connection without TLS.
+	Prefix = "TMS1"
+	// Protocol is the ALPN name of a connection with TLS.
+	Protocol = "tidemark-stream-1"
+)
+
+const (
+	headerBytes = 4
+	// readBufferBytes lets one read take a small message. The rest of a large one bypasses the buffer.
+	readBufferBytes = 16 << 10
+	// tlsBufferBytes is the size of a TLS record.
+	tlsBufferBytes = 16 << 10
+)
+
+// Connection allows one sender and one receiver at a time.
+type Connection struct {
+	net.Conn
+	reader *bufio.Reader
+	// writer is nil for a plain TCP connection, which takes all parts of a message in one system call.
+	writer *bufio.Writer
+	header [headerBytes]byte
+	parts  net.Buffers
+}
+
+// NewConnection takes a connection whose protocol is already agreed.
+func NewConnection(connection net.Conn) *Connection {
+	result := &Connection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+	if _, isPlain := connection.(*net.TCPConn); !isPlain {
+		result.writer = bufio.NewWriterSize(connection, tlsBufferBytes)
+	}
+	return result
+}
+
+// SendMessage writes message, and frees it.
+func (connection *Connection) SendMessage(message mem.BufferSlice) (err error) {
+	defer message.Free()
+	parts := append(connection.parts[:0], binary.BigEndian.AppendUint32(connection.header[:0], uint32(message.Len())))
+	for _, buffer := range message {
+		parts = append(parts, buffer.ReadOnlyData())
+	}
+	connection.parts = parts
+	if connection.writer == nil {
+		_, err = parts.WriteTo(connection.Conn)
+	} else if _, err = parts.WriteTo(connection.writer); err == nil {
+		err = connection.writer.Flush()
+	}
+	return err
+}
+
+// ReadLength waits for the next message, and returns its length. The caller then reads it with ReadBody.
+func (connection *Connection) ReadLength() (int, error) {
+	header, err := connection.reader.Peek(headerBytes)
+	if err != nil {
+		return 0, err
+	}
+	length := binary.BigEndian.Uint32(header)
+	if length > pb.MaxMessageBytes {
+		return 0, fmt.Errorf("stream message has %d bytes, above the limit of %d", length, pb.MaxMessageBytes)
+	}
+	_, err = connection.reader.Discard(headerBytes)
+	return int(length), err
+}
+
+// ReadBody fills body.
+func (connection *Connection) ReadBody(body []byte) error {
+	_, err := io.ReadFull(connection.reader, body)
+	return err
+}
+
+// SendGreeting sends the node's first message, which refuses the connection unless refusal is nil.
+func (connection *Connection) SendGreeting(refusal *pb.Error) error {
+	encoded, err := refusal.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return connection.SendMessage(mem.BufferSlice{mem.SliceBuffer(encoded)})
+}
+
+// ReadGreeting returns the node's refusal as a *pb.Error.
+func (connection *Connection) ReadGreeting() error {
+	length, err := connection.ReadLength()
+	if err != nil || length == 0 {
+		return err
+	}
+	encoded, refusal := make([]byte, length), new(pb.Error)
+	if err = connection.ReadBody(encoded); err == nil {
+		err = refusal.UnmarshalVT(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("read the greeting: %w", err)
+	}
+	return refusal
+}
