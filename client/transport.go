@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -27,22 +28,20 @@ func (client *Client) openTransport(ctx context.Context, address string, channel
 		stream, err := pb.NewKeyValueClient(channel).Stream(ctx, grpc.ForceCodecV2(streamCodec{}))
 		return grpcTransport{stream}, err
 	}
-	dial := new(net.Dialer).DialContext
-	if client.options.TLS != nil {
-		dialer := &tls.Dialer{Config: client.options.TLS.Clone()}
-		dialer.Config.NextProtos, dial = []string{framed.Protocol}, dialer.DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if client.options.TLS == nil {
-		if _, err := io.WriteString(socket, framed.Prefix); err != nil {
-			return nil, err
-		}
+	connection := socket
+	if config := client.options.TLS.Clone(); config != nil {
+		host, _, _ := net.SplitHostPort(address) // The dialer has checked it.
+		config.NextProtos, config.ServerName = []string{framed.Protocol}, cmp.Or(config.ServerName, host)
+		connection = tls.Client(&framed.Socket{Conn: socket}, config)
+	} else if _, err := io.WriteString(socket, framed.Prefix); err != nil {
+		return nil, err
 	}
-	transport := framedTransport{framed.NewConnection(socket)}
+	transport := framedTransport{framed.NewConnection(connection)}
 	return transport, transport.ReadGreeting()
 }
 

@@ -44,6 +44,9 @@ decided: with two or three processors, each hand-off waits behind other work. Th
 The cost is a second transport of about 250 lines. The gRPC stream remains for other languages, and behind
 `Options.UsesGRPCStream` for proxies.
 
+With TLS, each 16 KiB record was a system call. Collecting a message's records took a 50-row read from 90, 89 and 74 µs
+of node CPU to 74, 72 and 64 µs (256 callers, alternating); long scans did not change beyond the noise.
+
 ## Large requests
 
 gRPC buffers a whole message before the node can refuse it, and has no hook between a message's length and its body.

@@ -4,7 +4,9 @@ package framed
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -33,17 +35,18 @@ const (
 type Connection struct {
 	net.Conn
 	reader *bufio.Reader
-	// writer is nil for a plain TCP connection, which takes all parts of a message in one system call.
+	// writer and socket are nil without TLS, where one system call takes all parts of a message.
 	writer *bufio.Writer
+	socket *Socket
 	header [headerBytes]byte
 	parts  net.Buffers
 }
 
-// NewConnection takes a connection whose protocol is already agreed.
+// NewConnection takes a connection whose protocol is already agreed: TCP, or TLS on a Socket.
 func NewConnection(connection net.Conn) *Connection {
 	result := &Connection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
-	if _, isPlain := connection.(*net.TCPConn); !isPlain {
-		result.writer = bufio.NewWriterSize(connection, tlsBufferBytes)
+	if secured, isTLS := connection.(*tls.Conn); isTLS {
+		result.writer, result.socket = bufio.NewWriterSize(connection, tlsBufferBytes), secured.NetConn().(*Socket)
 	}
 	return result
 }
@@ -58,10 +61,11 @@ func (connection *Connection) SendMessage(message mem.BufferSlice) (err error) {
 	connection.parts = parts
 	if connection.writer == nil {
 		_, err = parts.WriteTo(connection.Conn)
-	} else if _, err = parts.WriteTo(connection.writer); err == nil {
-		err = connection.writer.Flush()
+		return err
 	}
-	return err
+	connection.socket.cork()
+	_, err = parts.WriteTo(connection.writer)
+	return errors.Join(err, connection.writer.Flush(), connection.socket.uncork())
 }
 
 // ReadLength waits for the next message, and returns its length. The caller then reads it with ReadBody.

@@ -64,7 +64,7 @@ func (router *clientRouter) selectProtocol(connection net.Conn) (net.Conn, chan 
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = connection.SetDeadline(time.Time{}) }()
 	if router.tlsConfig != nil {
-		secured := tls.Server(connection, router.tlsConfig)
+		secured := tls.Server(&framed.Socket{Conn: connection}, router.tlsConfig)
 		err := secured.Handshake()
 		switch secured.ConnectionState().NegotiatedProtocol {
 		case "h2":

@@ -83,11 +83,12 @@ func (server *framedServer) stopAfter(gracePeriod time.Duration) {
 func (server *Server) serveFramed(ctx context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	var caller Caller
+	raw := socket // Closing the TLS layer would wait for a blocked write.
 	if secured, isTLS := socket.(*tls.Conn); isTLS {
-		caller = newCaller(new(secured.ConnectionState()))
+		caller, raw = newCaller(new(secured.ConnectionState())), secured.NetConn()
 	}
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	var refusal *pb.Error
 	if server.isStarted() {
 		refusal = server.authorizeMethod(caller, pb.KeyValue_Stream_FullMethodName)
