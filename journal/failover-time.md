@@ -36,6 +36,10 @@ In clusters where a coordinator does not watch its participants, two writes of 9
 term before it had a leader, and responses carried a route only if the term differed; one retry then went back to the
 silent node. Both are fixed. The client also polls a node that left a poll unanswered only as a last choice.
 
+Only a leader's two neighbors have its whole log, and a hash chose between them. In one traced pause, all three of the
+node's shards went to one neighbor, which stayed overloaded until the balancer moved one 3 s later. The neighbors now take
+turns in key order: with 20 shards, no survivor gains more than half, where two failures of five had given one 3 of 4.
+
 ## What failed
 
 - Ignoring every leader that is down, not only one that is heard, dropped the appends of leaders that had merely stalled.

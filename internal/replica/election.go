@@ -98,7 +98,13 @@ func (replica *Replica) getCampaignBackoff() time.Duration {
 // has just stalled comes last. The neighbors of oldLeader come first: the others may lack entries.
 func (replica *Replica) getCampaignStagger(oldLeader identity.NodeID) (delay time.Duration) {
 	neighbors := replica.findNeighbors(oldLeader)
-	isNeighbor := func(node identity.NodeID) bool { return oldLeader != 0 && slices.Contains(neighbors[:], node) }
+	turn := replica.takeFailoverTurn(oldLeader, neighbors)
+	getRank := func(node identity.NodeID) int {
+		if index := slices.Index(neighbors[:], node); oldLeader != 0 && index >= 0 {
+			return (index + turn) % len(neighbors)
+		}
+		return len(neighbors)
+	}
 	monitor := replica.host.Liveness
 	isLast := replica.isLagging() || !monitor.IsStable(replica.host.Node)
 	for _, peer := range replica.state.Descriptor.Replicas {
@@ -109,15 +115,28 @@ func (replica *Replica) getCampaignStagger(oldLeader identity.NodeID) (delay tim
 		if isStable && isLast {
 			delay += campaignStagger
 		}
-		isEarlier := isNeighbor(peer.GetNode())
-		if isEarlier == isNeighbor(replica.host.Node) {
-			isEarlier = replica.isPreferred(peer.GetReplicaID(), replica.id)
-		}
+		order := getRank(peer.GetNode()) - getRank(replica.host.Node)
+		isEarlier := order < 0 || order == 0 && replica.isPreferred(peer.GetReplicaID(), replica.id)
 		if (isStable || isLast) && isEarlier {
 			delay += campaignStagger
 		}
 	}
 	return delay
+}
+
+// takeFailoverTurn counts the data shards that have lost oldLeader in this cycle and have the same
+// neighbors. Both neighbors visit those shards in key order, so they agree on whose turn it is.
+func (replica *Replica) takeFailoverTurn(oldLeader identity.NodeID, neighbors [2]identity.NodeID) int {
+	host, key := replica.host, [3]identity.NodeID{oldLeader, neighbors[0], neighbors[1]}
+	if oldLeader == 0 || replica.shardID == identity.DirectoryShardID {
+		return 0
+	}
+	if host.failoverCounts == nil {
+		host.failoverCounts = map[[3]identity.NodeID]int{}
+		host.Loop.Defer(env.PhaseSend, func() { host.failoverCounts = nil })
+	}
+	host.failoverCounts[key]++
+	return host.failoverCounts[key]
 }
 
 // isPreferred is a pseudo-random order of the shard's replicas that all of them agree on.

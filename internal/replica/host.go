@@ -93,11 +93,13 @@ type Stats struct {
 // Host batches the work of a node's replicas, so that they share cycles, tasks and one timer.
 type Host struct {
 	HostOptions
-	stats       Stats
-	encoder     encoder
-	latencies   peerLatencies
-	lazyLeaders replicaQueue
-	backlog     backlogReader
+	stats     Stats
+	encoder   encoder
+	latencies peerLatencies
+	// failoverCounts belongs to takeFailoverTurn, and lasts for one cycle.
+	failoverCounts map[[3]identity.NodeID]int
+	lazyLeaders    replicaQueue
+	backlog        backlogReader
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
