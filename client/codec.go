@@ -51,7 +51,7 @@ func (batch *receivedBatch) resizeBuffer(length int) []byte {
 
 func (batch *receivedBatch) decodeBuffer() error {
 	clear(batch.Responses)
-	batch.Responses, batch.BatchIntervalMicroseconds = batch.Responses[:0], 0
+	batch.ResponseBatch = pb.ResponseBatch{Responses: batch.Responses[:0]} // The decoder appends to unknown fields.
 	return batch.UnmarshalVTUnsafe(batch.buffer)
 }
 
