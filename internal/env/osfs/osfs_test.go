@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestRemoveLeavesOtherNamesOfFileWhole(t *testing.T) {
@@ -24,4 +25,13 @@ func TestRemoveLeavesOtherNamesOfFileWhole(t *testing.T) {
 	}
 	require.NoError(t, New().Remove(getPath("backup")))
 	require.NoFileExists(t, getPath("backup"))
+}
+
+// The block layer reports transport, medium and timeout failures with errors other than EIO.
+func TestEveryDeviceErrorIsAWritebackFailure(t *testing.T) {
+	for _, err := range []error{unix.EIO, unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.ENOLINK, unix.ENODATA, unix.ETIMEDOUT, unix.EREMOTEIO, unix.EILSEQ} {
+		require.True(t, isWritebackFailure(err), "%v", err)
+	}
+	require.False(t, isWritebackFailure(nil))
+	require.False(t, isWritebackFailure(unix.ENOSYS))
 }

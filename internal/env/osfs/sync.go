@@ -3,12 +3,12 @@ package osfs
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
 // Sync uses fdatasync, which needs no journal commit when the size is unchanged.
-// Other systems use os.File.Sync.
 func (handle file) Sync() error {
 	for {
 		err := unix.Fdatasync(int(handle.Fd()))
@@ -24,11 +24,16 @@ func (handle file) Sync() error {
 // StartWriteback implements env.File.
 func (handle file) StartWriteback() error {
 	err := unix.SyncFileRange(int(handle.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
-	// It is only a hint, which some file systems lack. A failed write is reported only once, so it counts.
-	if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) {
-		return &fs.PathError{Op: "sync_file_range", Path: handle.Name(), Err: err}
+	if !isWritebackFailure(err) {
+		return nil
 	}
-	return nil
+	return &fs.PathError{Op: "sync_file_range", Path: handle.Name(), Err: err}
+}
+
+// isWritebackFailure is false for the errors of a kernel, sandbox or file system without sync_file_range.
+// Any other may be the device's, and the kernel reports it only once: the next Sync would succeed.
+func isWritebackFailure(err error) bool {
+	return !slices.Contains([]error{nil, unix.ENOSYS, unix.EOPNOTSUPP, unix.EINVAL, unix.ESPIPE, unix.EPERM, unix.EINTR}, err)
 }
 
 // StartReadahead implements env.File.
