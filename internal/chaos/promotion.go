@@ -31,7 +31,6 @@ const (
 	promotionValueBytes = 1024
 	promotionBatchRows  = 16
 	undecidedPurgeCount = 20
-	maxSetupCount       = 5
 )
 
 // promotion is one cluster whose followers take over with a backlog.
@@ -55,10 +54,13 @@ type promotion struct {
 
 func runPromotion(harness *Harness) {
 	rangeDeleteCount, backlogBytes := selectSize(harness, 50_000, 500), selectSize(harness, 256<<20, 2<<20)
+	// A short run may share a starved machine with other tests. A full run must keep its leader until the kill.
+	maxSetupCount := selectSize(harness, 1, 5)
 	measure := func(name string, shardCount, divisor int) float64 {
-		for range maxSetupCount {
+		for interruptedCount := range maxSetupCount {
 			run := &promotion{name: name, shardCount: shardCount, rangeDeleteCount: rangeDeleteCount / divisor, backlogBytes: backlogBytes / divisor}
 			if elapsedMs, isMeasured := run.measurePromotion(harness); isMeasured {
+				harness.RecordMetric(name+"_interrupted_setup_count", float64(interruptedCount))
 				return elapsedMs
 			}
 		}

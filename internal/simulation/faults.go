@@ -213,6 +213,9 @@ func injectLossyNetwork(target *machine, duration time.Duration) {
 	conditions.ReorderProbability = drawElement(cluster.random, 0, 0.1, 0.5)
 	conditions.ReorderDelay = drawDuration(cluster.random, time.Millisecond, 2*time.Second)
 	cluster.world.SetConditions(conditions)
+	if conditions.DuplicateProbability > 0 && cluster.random.IntN(2) == 0 {
+		cluster.writeDuplicationEnd = max(cluster.writeDuplicationEnd, cluster.getTime()+duration)
+	}
 	cluster.scheduleEnd(duration, func() { cluster.world.SetConditions(cluster.getHealthyConditions()) })
 }
 

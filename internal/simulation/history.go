@@ -108,6 +108,8 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		record.Cutoff = response.Write.Cutoff
 		history.acknowledged = append(history.acknowledged, record)
 		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
+	case record.StartTime < cluster.writeDuplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+		// A refusal covers one delivery of an attempt, and the network may have made a second.
 	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		record.Outcome = checker.OutcomeNotApplied
 	}

@@ -22,10 +22,10 @@ func decodeShardRequest(channel transport.Channel, payload []byte) *coordinatorp
 	return request
 }
 
-// mayDuplicate excludes forwarded writes from duplication. The transport duplicates nothing, and
-// the checker holds every refusal of a write to mean that it was not applied.
-func mayDuplicate(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
-	return decodeShardRequest(channel, payload).GetRequest().GetWrite() == nil
+// mayDuplicate excludes forwarded writes from duplication, except before writeDuplicationEnd. The
+// transport duplicates nothing, and the checker holds a refusal of a write to mean that it was not applied.
+func (cluster *cluster) mayDuplicate(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+	return cluster.getTime() < cluster.writeDuplicationEnd || decodeShardRequest(channel, payload).GetRequest().GetWrite() == nil
 }
 
 // scheduleLateRetry repeats an acknowledged write on every node, up to seconds later, when its

@@ -50,6 +50,8 @@ type cluster struct {
 	counts    Counts
 	failure   error
 	faultsEnd time.Duration
+	// writeDuplicationEnd is when the network stops duplicating forwarded writes.
+	writeDuplicationEnd time.Duration
 	// damaged are the nodes whose disk was lost, corrupted or replaced by an old copy.
 	damaged           map[identity.NodeID]bool
 	splitCount        int
@@ -81,7 +83,7 @@ func newCluster(options Options) *cluster {
 		history: newHistory(), observed: newObservations(),
 	}
 	cluster.parameters = drawParameters(cluster.random, options.Faults)
-	world.SetDuplicationFilter(mayDuplicate)
+	world.SetDuplicationFilter(cluster.mayDuplicate)
 	cluster.scheduleInspection()
 	return cluster
 }
