@@ -73,6 +73,14 @@ back now returns to a responsive leader: 2,000 refused calls take 0.08 s instead
 
 Request IDs are now issued when a write is first sent. A queued write had kept every shard from evicting results.
 
+## Is the client the limit of `ingest`?
+
+Nodes that acknowledge each write after a fixed delay, without storing it, were offered 1,000,000 rows/s. At 5 ms the old
+client reached 998,000 in its best run, on 6.7 cores, so the generator has no serial limit below the target. At 50 ms it
+reached 399,000, because its window of 4,096 calls per node was full. With a window that grows to 16,384, it reached
+594,000 in a 9 s run. Four more pairs at 5 ms, while the host withheld 13 to 49 s of CPU per run, gave 450,000 to
+773,000 for the old client and 781,000 to 838,000 for the new; in the first pair the new one had lost, with 922,000.
+
 ## The home of a cross-shard write
 
 The home was the shard of the lowest key, so half of the cross-shard messages were prepared on a participant, where
