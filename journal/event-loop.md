@@ -102,6 +102,27 @@ delay it. The default of 750 µs is a compromise between the CPU target and the 
 of 500 µs, 750 µs and 1 ms that should have decided it were spoiled by the host; the best run of each gave
 77, 66 and 64 µs at a read p99 of 9.0, 15.8 and 16.3 ms.
 
+## A spare processor, after the page cache
+
+With cheaper reads, CPU could be traded for the read p99 again. One run at 250,000 rows/s on an idle machine, 224 s
+after 70 s, with the variants taking turns every 4 s and `GOGC=200`. Latencies are the quartiles of each second's p99.
+
+| Variant | Cores | Write, ms | Read, ms |
+|---|---|---|---|
+| 750 µs | 8.1 | 16.4 / 18.4 / 24.0 | 8.8 / 10.0 / 14.5 |
+| **750 µs, one more processor** | 9.1 | 14.2 / 16.9 / 20.7 | 7.8 / 9.0 / 10.4 |
+| 750 µs, all six processors | 9.0 | 14.8 / 16.5 / 31.9 | 8.0 / 8.9 / 10.7 |
+| 750 µs, table writers yield every 16 blocks | 8.5 | 17.2 / 19.4 / 24.7 | 9.9 / 11.2 / 15.7 |
+| 500 µs | 9.0 | 14.2 / 17.4 / 21.9 | 7.5 / 9.2 / 13.4 |
+| 500 µs, one more processor | 9.4 | 12.4 / 14.7 / 32.0 | 6.8 / 8.0 / 11.6 |
+| 1 ms, one more processor | 8.3 | 16.1 / 18.5 / 23.4 | 9.0 / 9.8 / 12.1 |
+
+A second run, on a contended host, also put the spare processor first: a median read p99 of 9.1 against 15.6 ms. A node
+now keeps one from 1.25 cores. Its heap goal is three times the live heap, because marking covered 1.7% of the time at two;
+that change was not measured by itself.
+
+Profile-guided optimization gained 0.9% and 0.2% in two runs of two clusters side by side. It is not used.
+
 ## What is left
 
 On 18 nodes with 375 replicas and 2,083 write calls per second each, the cost was 319 µs (308-352) at 1 ms

@@ -10,6 +10,8 @@ import (
 
 const (
 	heapGoalInterval = 100 * time.Millisecond
+	// heapGoalFactor keeps marking, which delays reads, below 1% of the time. The runtime's default is 2.
+	heapGoalFactor = 3
 	// heapGoalDecay is the share of the peak that each collection forgets.
 	heapGoalDecay = 0.005
 	// maxPeakRatio bounds the goal after the live heap has shrunk.
@@ -22,7 +24,7 @@ type heapGoalPlanner struct{ peakLiveBytes float64 }
 // planPercent takes the live heap after a collection, which is positive.
 func (planner *heapGoalPlanner) planPercent(liveBytes float64) int {
 	planner.peakLiveBytes = min(max(liveBytes, planner.peakLiveBytes*(1-heapGoalDecay)), liveBytes*maxPeakRatio)
-	return int(200*planner.peakLiveBytes/liveBytes) - 100
+	return int(100*heapGoalFactor*planner.peakLiveBytes/liveBytes) - 100
 }
 
 // StabilizeHeapGoal runs until ctx ends, unless GOGC is set. Each flush shrinks the live heap. The

@@ -117,8 +117,8 @@ func TestProcessorCountFollowsDemand(t *testing.T) {
 		return count
 	}
 	require.Equal(t, minProcessorCount, runSamples(1, 0.1, 0))
-	require.Equal(t, 16, runSamples(4, 12, 0))
-	require.Equal(t, 16, runSamples(usageSampleCount-1, 0.1, 0))
+	require.Equal(t, 17, runSamples(4, 12, 0))
+	require.Equal(t, 17, runSamples(usageSampleCount-1, 0.1, 0))
 	require.Equal(t, minProcessorCount, runSamples(1, 0.1, 0))
 	require.Equal(t, 11, runSamples(1, 0.5, 10))
 	require.Equal(t, 32, runSamples(4, 100, 0))

@@ -19,6 +19,9 @@ const (
 	targetUtilization = 0.75
 	// saturatedUtilization is the share above which the demand is unknown, so the count doubles.
 	saturatedUtilization = 0.9
+	// From minSpareCores, a process keeps one more processor, so that reads do not wait for a flush or a
+	// collection. Below it, the wake-ups would cost too much of its CPU time. See journal/event-loop.md.
+	minSpareCores = 1.25
 )
 
 // minProcessorCount leaves a processor for the loop while another is in a system call.
@@ -35,6 +38,9 @@ type processorPlanner struct {
 func (planner *processorPlanner) planCount(usedCores, runningTasks float64, count int) int {
 	copy(planner.demands[1:], planner.demands[:])
 	planner.demands[0] = int(math.Ceil(max(usedCores/targetUtilization, runningTasks+0.5)))
+	if usedCores >= minSpareCores {
+		planner.demands[0]++
+	}
 	planned := slices.Max(planner.demands[:])
 	if usedCores >= saturatedUtilization*float64(count) {
 		planned = max(planned, 2*count)
