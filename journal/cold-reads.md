@@ -31,3 +31,8 @@ write, and under retention its rewriting comes from erasure and not from tiers, 
 
 This virtual disk answers in about 100 µs, probably from its host's cache. Block reads per page are the figure that carries
 over to other disks.
+
+## Long reverse scans
+
+The kernel reads ahead only forwards, so a cold scan of 200,000 rows took 52 to 67 ms forwards and 576 to 722 ms in reverse
+(`BenchmarkColdScan`, three alternating runs). A reverse cursor now requests 3, 6 and up to 64 blocks at a time: 114 to 137 ms.

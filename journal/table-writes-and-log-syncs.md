@@ -35,8 +35,9 @@ latency in ms, weighted by time; one run of 5 s each, on a machine that was doin
 | New files, truncated in steps | 1.3, 1.4 | 3.8, 4.1 | 6.7, 7.8 |
 | Overwritten files | 0.8, 0.9 | 1.4, 2.1 | 4.9, 6.5 |
 
-The steps need no pauses, because each discard is a request of its own. So they live in the file system wrapper, and cover
-log segments too. Pacing gains nothing in the first table, whose writers are not synchronized. It is there for the
+Each discard is a request of its own, so the steps can live in the file system wrapper, where they cover log segments too. I
+concluded that they need no pauses. Five real nodes that removed tables at once still filled the disk's queue for whole
+seconds, so each step is now followed by a pause of its own length. Pacing gains nothing in the first table, whose writers are not synchronized. It is there for the
 replicas that are, and for the processors that a merge takes from the event loop.
 
 ## Pacing
@@ -50,6 +51,13 @@ A fixed rate is wrong at some load, and a duty cycle smooths little here: compac
 
 With writeback, steps and pacing together, 45 log syncs in 40 s took over 8 ms instead of 2,458, and at most 22 ms. The write
 p99 went from 90 to 21 ms and the read p99 from 51 to 16 ms (one run each; other commits landed between the two).
+
+## Spreading the rewrites
+
+Shards that start together reach their erasure target together, and the old stagger covered an eighth of the period. So the
+cluster did all of a minute's compaction in about 20 s, at up to 900 MB/s. Each replica now rewrites on a fixed grid of
+timestamps, with its own phase over the whole period. It also no longer checkpoints at each advance of the GC threshold while
+its compaction runs. The gain of this change alone was not measured.
 
 ## Reusing files
 
@@ -66,6 +74,7 @@ They raised the read p99 as much as the write p99, in seconds without a slow syn
 | Cause | Stall | Change |
 |---|---|---|
 | `slices.Grow` of a flush's 29 MB of sort space clears it without preemption, and the host supplies each new page slowly. A garbage collection or a change of `GOMAXPROCS` then waits with every goroutine stopped | 20 to 105 ms | `make` clears in preemptible pieces. No stop in a later trace exceeded 9 ms |
+| A flush shrinks the live heap, and so the heap goal. The runtime returned 60 to 250 MB to the kernel (`GODEBUG=scavtrace=1`), and faulted it in again at about 10 ms per huge page | 300 ms of 10 ms cycles | `GOGC` is adjusted after each collection, so that the goal follows the peak. The last 8 collections of each of two runs returned nothing |
 | The executor counted a task's time when it ended, so a finished compaction raised `GOMAXPROCS` | | Flushes and compactions are not counted |
 
 ## Less rewriting

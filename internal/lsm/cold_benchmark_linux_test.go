@@ -70,3 +70,21 @@ func BenchmarkColdPages(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkColdScan reads 200,000 rows in each direction, with no table in the page cache.
+func BenchmarkColdScan(b *testing.B) {
+	const rowCount = 200_000
+	tree, random := newLoadedTree(b, 1<<30, 1<<20), rand.New(rand.NewPCG(*benchmarkSeed, 0))
+	for sequence := range rowCount {
+		tree.putRow(makeChannelKey(1, sequence), appendMessage(nil, random, 200))
+	}
+	tree.publishCheckpoint(0)
+	for _, reverse := range []bool{false, true} {
+		b.Run(fmt.Sprintf("reverse=%t", reverse), func(b *testing.B) {
+			for b.Loop() {
+				tree.evictTables()
+				require.Equal(b, rowCount, tree.scanPage(makeChannelSpan(1), reverse, rowCount+1))
+			}
+		})
+	}
+}

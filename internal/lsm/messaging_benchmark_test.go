@@ -28,7 +28,7 @@ var (
 	benchmarkBuffer    = flag.Int64("buffer-mib", 192, "write buffer budget of BenchmarkMessaging")
 	benchmarkHugePages = flag.Bool("huge-pages", true, "back the heap of BenchmarkMessaging with huge pages, as a node does")
 	benchmarkCache     = flag.Int64("cache-mib", 256, "block cache of BenchmarkMessaging")
-	benchmarkErasure   = flag.Duration("erasure-lag", 60*time.Second, "how far erasure may lag the GC threshold in BenchmarkMessaging")
+	benchmarkErasure   = flag.Duration("erasure-period", 58*time.Second, "how often erasure rewrites each shard in BenchmarkMessaging")
 	benchmarkDuration  = flag.Duration("simulated", 200*time.Second, "simulated time that BenchmarkMessaging measures, after as much warm-up")
 )
 
@@ -243,15 +243,24 @@ func (node *messagingNode) publishCheckpoint(tree *Tree) {
 	node.flushTime += getProcessCPU() - startCPU
 }
 
-// runMaintenance follows the store's policy: flush the largest buffers, and erase as late as allowed.
+// runMaintenance follows the store's policy: flush the largest buffers, and rewrite each shard
+// once per erasure period. It does not pace them.
 func (node *messagingNode) runMaintenance() {
 	for node.engine.GetBufferBytes() > *benchmarkBuffer<<20 {
 		node.publishCheckpoint(slices.MaxFunc(node.trees, func(left, right *Tree) int {
 			return int(left.GetStats().BufferBytes - right.GetStats().BufferBytes)
 		}))
 	}
-	options := PlanOptions{EraseThrough: node.clock.Add(-history - *benchmarkErasure)}
+	var tableBytes, garbageBytes int64
 	for _, tree := range node.trees {
+		tableBytes, garbageBytes = tableBytes+tree.GetStats().TableBytes, garbageBytes+tree.GetStats().GarbageBytes
+	}
+	threshold, period := node.clock.Add(-history), hlc.Timestamp(*benchmarkErasure)
+	node.engine.LimitSpares(tableBytes/8, threshold.Add(-*benchmarkErasure-*benchmarkErasure/8))
+	require.NoError(node.b, node.engine.Reclaim(0))
+	for index, tree := range node.trees {
+		phase := period * hlc.Timestamp(index*7%shardCount) / shardCount
+		options := PlanOptions{EraseThrough: threshold - (threshold+phase)%period, ToleratesGarbage: 4*garbageBytes <= tableBytes}
 		if tree.GetStats().GCThreshold < options.EraseThrough {
 			node.publishCheckpoint(tree)
 		}
@@ -261,7 +270,11 @@ func (node *messagingNode) runMaintenance() {
 			node.compactionTime += getProcessCPU() - startCPU
 		}
 	}
-	node.maxTableBytes = max(node.maxTableBytes, node.engine.GetStats().TableBytes)
+	diskBytes := node.engine.GetStats().TableBytes
+	for _, spare := range node.engine.files.spares.files {
+		diskBytes += spare.byteCount
+	}
+	node.maxTableBytes = max(node.maxTableBytes, diskBytes)
 }
 
 func (node *messagingNode) runFor(duration time.Duration) {

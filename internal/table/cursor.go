@@ -13,8 +13,8 @@ const (
 	bulkWindowBytes = 256 << 10
 	// prefetchBytes is how far ahead of a cursor a cached block's records are prefetched.
 	prefetchBytes = 1024
-	// readaheadBlockCount blocks hold a page of 50 messages.
-	readaheadBlockCount = 3
+	// A scan first requests the blocks of a page of 50 messages, and then twice as many each time.
+	minReadaheadCount, maxReadaheadCount = 3, 64
 )
 
 // Mode selects how a cursor reads.
@@ -82,6 +82,9 @@ type Cursor struct {
 	span    keyspan.Span
 	err     error
 
+	// readaheadCount is the size of the last readahead, of which requestedCount data blocks are unread.
+	readaheadCount, requestedCount int
+
 	reader, bulkReader blockReader
 	bulkBlock          *block
 	// bulkReference is the index record of bulkBlock.
@@ -129,11 +132,13 @@ func (cursor *Cursor) needsFileRead() bool {
 	return parent.low < parent.high && !cursor.isChildHidden(parent.block, parent.peekIndex(cursor.mode == ModeReverse))
 }
 
-// startReadahead requests the next child, and the data blocks of the span that follow it, up to readaheadBlockCount.
+// startReadahead requests the next child, and the data blocks of the span that follow it, up to the next readaheadCount.
 func (cursor *Cursor) startReadahead() {
 	parent, count := &cursor.path[len(cursor.path)-1], 1
 	if len(cursor.path) == cursor.table.height {
-		count = min(readaheadBlockCount, parent.high-parent.low)
+		cursor.readaheadCount = min(max(2*cursor.readaheadCount, minReadaheadCount), maxReadaheadCount)
+		count = min(cursor.readaheadCount, parent.high-parent.low)
+		cursor.requestedCount = count
 	}
 	firstIndex := parent.low
 	if cursor.mode == ModeReverse {
@@ -197,6 +202,7 @@ func (cursor *Cursor) Close() {
 	cursor.path, cursor.reader.window, cursor.bulkReader.window = cursor.path[:0], cursor.reader.window[:0], cursor.bulkReader.window[:0]
 	cursor.leaf, cursor.entry.Key, cursor.entry.Value, cursor.table, cursor.err = blockRange{}, nil, nil, nil, nil
 	cursor.hiddenCutoff, cursor.hiddenInterval, cursor.span, cursor.descent = 0, keyspan.Span{}, keyspan.Span{}, descent{}
+	cursor.readaheadCount, cursor.requestedCount = 0, 0
 	cursor.isStreaming, cursor.bulkReference.Key, cursor.bulkReference.Value = false, nil, nil
 }
 
@@ -347,6 +353,12 @@ func (cursor *Cursor) readChild(parent *block, index int) (*block, error) {
 		return cursor.bulkBlock, nil
 	}
 	child, err := cursor.reader.readBlock(cursor.table, handle, isIndex)
+	// The kernel reads ahead only in the forward direction.
+	if current := &cursor.path[len(cursor.path)-1]; cursor.mode == ModeReverse && !isIndex {
+		if cursor.requestedCount--; cursor.requestedCount <= 0 && cursor.isStreaming && current.low < current.high {
+			cursor.startReadahead()
+		}
+	}
 	if err == nil && cursor.mode != ModeBulk {
 		cursor.table.store.cache.addBlock(&parent.children[index], child)
 	}
