@@ -24,4 +24,5 @@ The simulation now fails a run that refuses a timestamp that it has returned. Th
 12,000 seeds: a node that answers may be unverified and have lost the entry, and a node that has just started may
 know no other nodes. Both now make the poll inconclusive, and the error `UNAVAILABLE`.
 
-The simulation had used the ratchet to put one shard ahead of all clocks. It now proposes such an entry directly.
+The simulation had used the ratchet to put one shard ahead of all clocks. It now tells the shard's nodes that the
+timestamp was issued, and reads at it. Proposing a `Resolve` instead [hid a bug](audit.md#changed-fault-tests).

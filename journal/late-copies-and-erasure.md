@@ -41,5 +41,5 @@ In 15,000 seeds no node without a restored disk was ever below the reported wate
 The simulation took refusals as unknown outcomes while its network duplicated messages, because a duplicate of a
 refused forwarded write can still be applied. Removing duplicates in the RPC layer would need state that survives
 restarts, for a case that the transport does not have: a message leaves its queue before it is written. A transport
-test now checks that across broken connections, the simulation duplicates everything but forwarded writes, and every
-refusal is checked.
+test now checks that across broken connections, and half of the simulation's duplicating faults spare forwarded
+writes, so that their refusals are checked.

@@ -14,6 +14,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -182,4 +184,15 @@ func TestRestoredDiskIsReportedAndErasedAtOnce(t *testing.T) {
 		require.Zero(scenario.t, restored.countValue(write.Mutations[0].Value))
 		require.Equal(scenario.t, pb.PurgeState_PURGE_STATE_ERASED, describePurge().State)
 	})
+}
+
+// proposeOnAll offers command to every replica of key's shard. Only a leader accepts it.
+func (cluster *cluster) proposeOnAll(key []byte, command *shardpb.Command) {
+	for _, machine := range cluster.listRunning() {
+		store := machine.node.Store
+		machine.process.Post(func() {
+			id, _ := store.FindShard(key)
+			store.Propose(id, command, func(shard.Result) {})
+		})
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const (
@@ -30,23 +28,20 @@ func (cluster *cluster) startLoad() {
 
 // advanceShard raises the timestamp of key's shard, as a majority of wrong clocks would. Beyond the
 // maximum clock offset, the clocks that peers exchange no longer hide a missing rule between shards.
+// It uses a read, because a command would depend on the rules that the lead is meant to test.
 func (cluster *cluster) advanceShard(key []byte, timestamp hlc.Timestamp) {
-	command := &shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: &pb.RequestId{}, CommitTimestamp: uint64(timestamp)}}}
-	cluster.proposeOnAll(key, command)
-	// The shard may have no leader yet.
-	if cluster.isFaultPhase() && hlc.Timestamp(cluster.history.highestTimestamp) < timestamp {
-		cluster.world.Schedule(100*time.Millisecond, func() { cluster.advanceShard(key, timestamp) })
-	}
-}
-
-// proposeOnAll offers command to every replica of key's shard. Only a leader accepts it.
-func (cluster *cluster) proposeOnAll(key []byte, command *shardpb.Command) {
 	for _, machine := range cluster.listRunning() {
 		store := machine.node.Store
 		machine.process.Post(func() {
-			id, _ := store.FindShard(key)
-			store.Propose(id, command, func(shard.Result) {})
+			if id, _ := store.FindShard(key); id != 0 {
+				store.ObserveIssuedTimestamp(timestamp)
+				store.Serve(&pb.Request{Direct: true, Get: &pb.GetRequest{Key: key, ReadTimestamp: uint64(timestamp)}}, func(*pb.Response) {})
+			}
 		})
+	}
+	// The shard may have no leader yet.
+	if cluster.isFaultPhase() && hlc.Timestamp(cluster.history.highestTimestamp) < timestamp {
+		cluster.world.Schedule(100*time.Millisecond, func() { cluster.advanceShard(key, timestamp) })
 	}
 }
 
