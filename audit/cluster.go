@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,8 +37,10 @@ type node struct {
 	// Peers connect to proxyAddress.
 	address, proxyAddress, directory string
 	connection                       *grpc.ClientConn
-	process                          *exec.Cmd
-	exited                           chan struct{}
+	// idleConnections hold a client stream each.
+	idleConnections chan net.Conn
+	process         *exec.Cmd
+	exited          chan struct{}
 	// id changes when the data directory is wiped.
 	id atomic.Uint32
 	// restoreTime is the Unix time in nanoseconds at which an old copy last replaced the directory.
@@ -70,6 +73,7 @@ func newCluster(binary, directory string, basePort int) *cluster {
 	created, host := &cluster{binary: binary}, fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256))
 	for index := range nodeCount {
 		added := &node{address: fmt.Sprintf("%s:%d", host, basePort+index), directory: filepath.Join(directory, fmt.Sprint("node-", index))}
+		added.idleConnections = make(chan net.Conn, 8)
 		listener, err := net.Listen("tcp", added.address)
 		requireNoError(err)
 		proxy, err := net.Listen("tcp", host+":0")
@@ -144,11 +148,20 @@ func killNodes(nodes ...*node) {
 	}
 }
 
-// removeWitnesses does what a reboot does to the file that docs/formats/log.md describes.
+func (node *node) holdsReplica(shard *pb.ShardDescriptor) bool {
+	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaDescriptor) bool { return uint32(replica.Id) == node.id.Load() })
+}
+
+// getWitnessPath returns the file that docs/formats/log.md describes.
+func (cluster *cluster) getWitnessPath(owner *node) string {
+	return fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id, owner.id.Load())
+}
+
+// removeWitnesses does what a reboot does to them.
 func (cluster *cluster) removeWitnesses(nodes ...*node) error {
 	var err error
 	for _, rebooted := range nodes {
-		err = errors.Join(err, os.Remove(fmt.Sprintf("/dev/shm/tidemark-%016x-%d.witness", cluster.id, rebooted.id.Load())))
+		err = errors.Join(err, os.Remove(cluster.getWitnessPath(rebooted)))
 	}
 	return err
 }

@@ -56,6 +56,20 @@ func (run *auditRun) auditLimits() {
 	}
 }
 
+// auditFutureReads reads ever further ahead. An accepted timestamp must not raise the limit for the next.
+func (run *auditRun) auditFutureReads() {
+	const maxClockOffset, step = 500 * time.Millisecond, 400 * time.Millisecond
+	var err error
+	for timestamp := time.Now().Add(step); err == nil; timestamp = timestamp.Add(step) {
+		if _, err = run.runRead(readRecord{span: makeKeySpan(makeKey(0, 0)), requestedTimestamp: uint64(timestamp.UnixNano())}, 1); err == nil {
+			if lead := time.Until(timestamp); lead > maxClockOffset+step {
+				err = fmt.Errorf("a read %v ahead of the clock succeeded", lead)
+			}
+		}
+	}
+	run.checkPromise(promiseLimits, getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "reads in the future ended with %v", err)
+}
+
 // readFinalState reads every row: once from the leaders, which reveals the abandoned writes, and
 // then from each voter.
 func (run *auditRun) readFinalState() {

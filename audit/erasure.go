@@ -13,14 +13,14 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// findValues returns the files of nodes that hold the end of one of values.
+// findValues returns the files of nodes that hold one of values.
 func findValues(nodes []*node, values ...[]byte) (paths []string) {
 	for _, searched := range nodes {
 		// Files come and go during the search, so errors are expected.
 		_ = filepath.WalkDir(searched.directory, func(path string, _ fs.DirEntry, _ error) error {
 			content, _ := os.ReadFile(path)
 			for _, value := range values {
-				if bytes.Contains(content, value[len(value)-32:]) {
+				if bytes.Contains(content, getSearchPattern(value)) {
 					paths = append(paths, path)
 					break
 				}
@@ -34,14 +34,16 @@ func findValues(nodes []*node, values ...[]byte) (paths []string) {
 // runToEnd records write, and retries it until its answer is final.
 func (run *auditRun) runToEnd(write *writeRecord) *writeRecord {
 	write.id, write.startTime = run.lastWriteID.Add(1), run.record.getTime()
-	write.writeResult = run.finishWrite(makeWriteRequest(write, newRequestID()), newRequestID)
+	write.request = makeWriteRequest(write, newRequestID())
+	write.writeResult = run.finishWrite(write.request, newRequestID)
 	write.endTime = run.record.getTime()
 	run.record.addWrite(write)
 	return write
 }
 
 // auditErasure stores three values on random shards, and overwrites, deletes and purges one each.
-// Once the purge is reported erased, no file may hold any. It returns the time that the report took.
+// Once the purge is reported erased, no file may hold any, even after a retry of their write.
+// It returns the time that the report took.
 func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 	var keys []string
 	for range 3 {
@@ -55,8 +57,10 @@ func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 	time.Sleep(age)
 	// The search must be able to find a value, or its later result proves nothing.
 	err := run.retryUntilSuccess(10*time.Second, func() error {
-		if paths := findValues(run.nodes, values[2]); len(paths) < 3 {
-			return fmt.Errorf("the value of %s is in the files %v, expected at least 3", keys[2], paths)
+		for index, value := range values {
+			if paths := findValues(run.nodes, value); len(paths) < 3 {
+				return fmt.Errorf("the value of %s is in the files %v, expected at least 3", keys[index], paths)
+			}
 		}
 		return nil
 	})
@@ -73,6 +77,7 @@ func (run *auditRun) auditErasure(age time.Duration) time.Duration {
 		return err
 	})
 	elapsed := time.Since(commitTime)
+	run.repeatWrite(put, put.request)
 	var paths []string
 	for _, searched := range run.nodes {
 		// An old copy that is restored after the commit brings the values back, as docs/runbook.md says.

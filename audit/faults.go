@@ -1,11 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -30,7 +27,10 @@ var faults = []fault{
 	{"reboot 2", func(run *auditRun, nodes []*node) { run.restartNodes(true, nodes[:2]...) }},
 	{"2 old copies", func(run *auditRun, nodes []*node) { run.restoreOldCopies(nodes[:2], nil) }},
 	{"isolate 3", func(run *auditRun, nodes []*node) { run.isolateNodes(nodes[:3]...) }},
-	{"corrupt 1", (*auditRun).corruptTables},
+	{"corrupt tables", func(run *auditRun, nodes []*node) { run.corruptFiles(nodes[0], "tables/*.table") }},
+	{"moved directory returns", (*auditRun).returnMovedDirectory},
+	{"corrupt manifest", func(run *auditRun, nodes []*node) { run.corruptFiles(nodes[0], "tables/MANIFEST") }},
+	{"corrupt log", func(run *auditRun, nodes []*node) { run.corruptFiles(nodes[0], "log/*.log") }},
 }
 
 func sleepUpTo(limit time.Duration) { time.Sleep(limit/4 + rand.N(limit*3/4)) }
@@ -103,103 +103,6 @@ func (run *auditRun) restartNodes(isReboot bool, nodes ...*node) {
 	run.startNodes(nodes...)
 }
 
-// copyDirectories saves what a crash would leave of each node's data directory.
-func (run *auditRun) copyDirectories(nodes ...*node) {
-	signalNodes(syscall.SIGSTOP, nodes...)
-	time.Sleep(100 * time.Millisecond)
-	for _, copied := range nodes {
-		// A system call in progress may still remove a file.
-		requireNoError(run.retryUntilSuccess(10*time.Second, func() error {
-			return errors.Join(os.RemoveAll(copied.directory+".copy"), os.CopyFS(copied.directory+".copy", os.DirFS(copied.directory)))
-		}))
-	}
-	signalNodes(syscall.SIGCONT, nodes...)
-}
-
-func restoreDirectories(nodes ...*node) {
-	for _, restored := range nodes {
-		restored.restoreTime.Store(time.Now().UnixNano())
-		requireNoError(errors.Join(os.RemoveAll(restored.directory), os.Rename(restored.directory+".copy", restored.directory)))
-	}
-}
-
-// restoreOldCopies rolls restored back by a few seconds. The nodes in rebooted lose power at the same time.
-func (run *auditRun) restoreOldCopies(restored, rebooted []*node) {
-	run.copyDirectories(restored...)
-	sleepUpTo(6 * time.Second)
-	stopped := slices.Concat(restored, rebooted)
-	killNodes(stopped...)
-	restoreDirectories(restored...)
-	if len(rebooted) > 0 {
-		requireNoError(run.removeWitnesses(stopped...))
-	}
-	run.startNodes(stopped...)
-}
-
-// restoreWhileHoldersPause lets three of a shard's voters acknowledge writes, rolls one of them back
-// and pauses the other two. The three that remain are a majority that lacks the writes.
-func (run *auditRun) restoreWhileHoldersPause(nodes []*node) {
-	routes, err := nodes[0].getRoutes()
-	if err != nil {
-		return
-	}
-	var voters []*node
-	replicas := routes.Routes[rand.IntN(len(routes.Routes))].Shard.Replicas
-	for _, candidate := range nodes {
-		for _, replica := range replicas {
-			if uint32(replica.Id) == candidate.id.Load() {
-				voters = append(voters, candidate)
-			}
-		}
-	}
-	if len(voters) < 5 {
-		voters = nodes
-	}
-	restored, lagging, holders := voters[0], voters[1:3], voters[3:5]
-	signalNodes(syscall.SIGSTOP, lagging...)
-	run.copyDirectories(restored)
-	time.Sleep(3 * time.Second)
-	signalNodes(syscall.SIGSTOP, holders...)
-	// A restart drops the messages that wait in the sockets of the paused processes.
-	killNodes(voters[:3]...)
-	restoreDirectories(restored)
-	run.startNodes(voters[:3]...)
-	time.Sleep(4 * time.Second)
-	signalNodes(syscall.SIGCONT, holders...)
-}
-
-// wipeNode follows "A lost disk" in docs/runbook.md.
-func (run *auditRun) wipeNode(nodes []*node) {
-	wiped := nodes[0]
-	killNodes(wiped)
-	requireNoError(errors.Join(os.RemoveAll(wiped.directory), run.removeWitnesses(wiped)))
-	run.startNodes(wiped)
-	err := run.retryUntilSuccess(recoveryTimeout, func() error {
-		return run.runCommand(nil, "node", "declare-destroyed", fmt.Sprint(wiped.id.Load()), "--yes")
-	})
-	run.checkPromise(promiseRecovery, err == nil, "%v", err)
-}
-
-// corruptTables inverts one byte in the middle of each table of a stopped node.
-func (run *auditRun) corruptTables(nodes []*node) {
-	killNodes(nodes[0])
-	tables, err := fs.Glob(os.DirFS(nodes[0].directory), "tables/*.table")
-	requireNoError(err)
-	for _, name := range tables {
-		path := nodes[0].directory + "/" + name
-		content, err := os.ReadFile(path)
-		if requireNoError(err); len(content) > 0 {
-			content[len(content)/2] ^= 0xff
-			requireNoError(os.WriteFile(path, content, 0o600))
-		}
-	}
-	run.countEvents("tables corrupted", len(tables))
-	run.startNodes(nodes[0])
-	// The next fault may damage two other disks, so this one must be found and repaired first.
-	err = run.retryUntilSuccess(recoveryTimeout, func() error { return run.runCommand(nil, "verify") })
-	run.checkPromise(promiseRecovery, err == nil, "%v", err)
-}
-
 // changeShards splits a shard or moves a replica. A refusal is expected during a fault.
 func (run *auditRun) changeShards() {
 	routes, err := run.pickNode().getRoutes()
@@ -215,12 +118,8 @@ func (run *auditRun) changeShards() {
 	shard := routes.Routes[rand.IntN(len(routes.Routes))].Shard
 	source := uint32(shard.Replicas[rand.IntN(len(shard.Replicas))].Id)
 	for _, index := range rand.Perm(nodeCount) {
-		target, isMember := run.nodes[index].id.Load(), false
-		for _, replica := range shard.Replicas {
-			isMember = isMember || uint32(replica.Id) == target
-		}
-		if !isMember {
-			if run.runCommand(nil, "shard", "move", fmt.Sprint(shard.Id), "--from", fmt.Sprint(source), "--to", fmt.Sprint(target)) == nil {
+		if target := run.nodes[index]; !target.holdsReplica(shard) {
+			if run.runCommand(nil, "shard", "move", fmt.Sprint(shard.Id), "--from", fmt.Sprint(source), "--to", fmt.Sprint(target.id.Load())) == nil {
 				run.countEvents("move commands", 1)
 			}
 			return

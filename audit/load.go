@@ -41,6 +41,7 @@ func (run *auditRun) startLoad(ctx context.Context, group *sync.WaitGroup) {
 	}
 	for range readerCount / 3 {
 		startRepeating(ctx, group, 5*time.Millisecond, run.repeatRead)
+		startRepeating(ctx, group, 2*time.Millisecond, run.runCacheableScan)
 	}
 }
 
@@ -177,7 +178,22 @@ func (run *auditRun) runRandomRead() {
 	_, _ = run.runRead(read, 3+rand.IntN(60))
 }
 
-// repeatRead repeats an earlier read, up to the end of the history, on each replica of its first key.
+// runCacheableScan makes one of a few scans of each tenant, which the nodes therefore cache, and
+// repeats it at its timestamp on each replica, whose page is older.
+func (run *auditRun) runCacheableScan() {
+	tenant := rand.IntN(tenantCount)
+	keys := span{makeKey(tenant, 0), makeKey(tenant, keysPerTenant)}
+	// Like a channel's history, the marker keys mostly grow at their end.
+	markers := span{fmt.Sprintf("t%02d/m", tenant), fmt.Sprintf("t%02d/n", tenant)}
+	shapes := []readRecord{{span: keys}, {span: keys, limit: 8}, {span: keys, limit: 8, isReverse: true}, {span: markers, limit: 5, isReverse: true}}
+	read := shapes[rand.IntN(len(shapes))]
+	if latest, err := run.runRead(read, keysPerTenant+1); err == nil {
+		read.requestedTimestamp = latest.pageTimestamps[0]
+		run.readEveryReplica(read, keysPerTenant+1)
+	}
+}
+
+// repeatRead repeats an earlier read, up to the end of the history.
 func (run *auditRun) repeatRead() {
 	run.record.mutex.Lock()
 	reads := run.record.reads
@@ -189,6 +205,11 @@ func (run *auditRun) repeatRead() {
 	}
 	read := *reads[oldestIndex+rand.IntN(len(reads)-oldestIndex)]
 	read.requestedTimestamp, read.directNode = read.pageTimestamps[0], nil
+	run.readEveryReplica(read, 100)
+}
+
+// readEveryReplica makes a read at a timestamp on each replica of its first key.
+func (run *auditRun) readEveryReplica(read readRecord, pageLimit int) {
 	routes, err := run.pickNode().getRoutes()
 	if err != nil {
 		return
@@ -199,7 +220,7 @@ func (run *auditRun) repeatRead() {
 			for _, replica := range route.Shard.Replicas {
 				repeated := read
 				repeated.replicaNode = uint32(replica.Id)
-				group.Go(func() { _, _ = run.runRead(repeated, 100) })
+				group.Go(func() { _, _ = run.runRead(repeated, pageLimit) })
 			}
 		}
 	}

@@ -73,11 +73,15 @@ func (run *auditRun) recordHistory() {
 	}()
 	requireNoError(run.retryUntilSuccess(recoveryTimeout, run.checkHealth))
 	run.auditLimits()
+	run.auditFutureReads()
 
 	var load, erasures sync.WaitGroup
 	ctx, stopLoad := context.WithCancel(context.Background())
 	run.startLoad(ctx, &load)
 	startRepeating(ctx, &load, 700*time.Millisecond, run.changeShards)
+	for _, sampled := range run.nodes {
+		startRepeating(ctx, &load, 500*time.Millisecond, run.newCounterSampler(sampled))
+	}
 	for range 2 {
 		startRepeating(ctx, &load, 200*time.Millisecond, run.auditImport)
 	}
@@ -98,6 +102,7 @@ func (run *auditRun) recordHistory() {
 	run.readFinalState()
 	run.listReceipts()
 	run.checkPromise(promiseRecovery, run.crashCount.Load() == 0, "%d nodes exited by themselves", run.crashCount.Load())
+	run.checkPromise(promiseReplicas, run.eventCounts[pageHitEvent] > 0, "no scan was served from a cached page")
 	run.countEvents("writes", len(run.record.writes))
 	run.countEvents("reads", len(run.record.reads))
 }

@@ -34,7 +34,12 @@ func (cluster *cluster) forwardConnection(incoming net.Conn, target *node) {
 	}
 	defer outgoing.Close()
 	reader, isPartitioned := bufio.NewReader(incoming), func() bool { return false }
-	if hello, err := reader.Peek(peerIDOffset + 4); err == nil && hello[0] == peerMagicByte {
+	// A client may wait for the node after fewer bytes than a peer's hello has.
+	if first, err := reader.Peek(1); err == nil && first[0] == peerMagicByte {
+		hello, err := reader.Peek(peerIDOffset + 4)
+		if err != nil {
+			return
+		}
 		dialerID := binary.LittleEndian.Uint32(hello[peerIDOffset:])
 		isPartitioned = func() bool {
 			isolated := cluster.isolatedIDs.Load()

@@ -3,6 +3,8 @@ package main
 import (
 	"sync"
 	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 // span is the key range [start, end).
@@ -48,6 +50,8 @@ type writeRecord struct {
 	// markerKey is among the puts of an abandoned write, and is never deleted. It reveals the outcome.
 	markerKey          string
 	startTime, endTime time.Duration
+	// request is the last attempt of a write that runToEnd made.
+	request *pb.WriteRequest
 	writeResult
 	// repeatedResults are the answers to duplicates and to later retries.
 	repeatedResults []writeResult

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -22,16 +20,22 @@ const (
 	callTimeout = recoveryTimeout + 30*time.Second
 )
 
-// makeValue returns 100 to 1,100 incompressible bytes that identify the write and the key.
+// makeValue returns 100 to 1,100 bytes that identify the write and the key. Those of every second
+// write end in zeros, so that log entries and table blocks are compressed.
 func makeValue(writeID uint64, key string) []byte {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], writeID)
 	copy(seed[8:], key)
 	value := make([]byte, 100+writeID%1000)
 	_, _ = rand.NewChaCha8(seed).Read(value) // It never fails.
-	binary.LittleEndian.PutUint64(value, writeID)
+	if binary.LittleEndian.PutUint64(value, writeID); writeID%2 == 0 {
+		clear(value[80:])
+	}
 	return value
 }
+
+// getSearchPattern returns the middle of a value's random bytes, which compression leaves as it is.
+func getSearchPattern(value []byte) []byte { return value[28:60] }
 
 func convertRow(returned *pb.Row) row {
 	converted := row{key: string(returned.Key), timestamp: returned.Timestamp}
@@ -63,45 +67,6 @@ func getFailure(err error) *pb.Error {
 	return nil
 }
 
-// sendRequest makes one attempt on target: by a unary method, or on a stream if request is direct.
-func sendRequest(target *node, request *pb.Request, timeout time.Duration) (response *pb.Response, page *pb.ScanResponse, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	service, response := pb.NewKeyValueClient(target.connection), &pb.Response{}
-	switch {
-	case request.Direct:
-		return sendOnStream(ctx, service, request)
-	case request.Write != nil:
-		response.Write, err = service.Write(ctx, request.Write)
-	case request.Get != nil:
-		response.Get, err = service.Get(ctx, request.Get)
-	case request.Scan != nil:
-		page, err = service.Scan(ctx, request.Scan)
-	default:
-		response.GetTimestamp, err = service.GetTimestamp(ctx, request.GetTimestamp)
-	}
-	return response, page, err
-}
-
-func sendOnStream(ctx context.Context, service pb.KeyValueClient, request *pb.Request) (*pb.Response, *pb.ScanResponse, error) {
-	stream, err := service.Stream(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	_ = stream.Send(&pb.RequestBatch{Requests: []*pb.Request{request}}) // Recv returns the stream's error.
-	batch, err := stream.Recv()
-	if err != nil {
-		return nil, nil, err
-	}
-	response, page := batch.Responses[0], &pb.ScanResponse{}
-	if response.Error != nil {
-		return nil, nil, response.Error
-	}
-	err = proto.Unmarshal(response.GetScan().GetEncodedRows(), page)
-	page.ReadTimestamp, page.RemainingSpan = response.GetScan().GetReadTimestamp(), response.GetScan().GetRemainingSpan()
-	return response, page, err
-}
-
 func newRequestID() *pb.RequestId {
 	return &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(time.Now().UnixNano())}
 }
@@ -114,6 +79,7 @@ func makeWriteRequest(write *writeRecord, id *pb.RequestId) *pb.WriteRequest {
 	for _, key := range write.deletes {
 		request.Mutations = append(request.Mutations, &pb.Mutation{Key: []byte(key), Delete: true})
 	}
+	request.HomePosition = uint32(write.id % uint64(len(request.Mutations)+1))
 	if condition := write.precondition; condition != nil {
 		request.Precondition = &pb.Precondition{Key: []byte(condition.key), IfTimestamp: condition.timestamp, IfAbsent: condition.timestamp == 0}
 	}
