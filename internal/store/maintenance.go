@@ -21,6 +21,7 @@ const (
 
 type maintenanceState struct {
 	nextSweepTime, nextRotationTime, nextTruncationTime time.Duration
+	nextCheckpointTime                                  time.Duration
 	sweepCount                                          uint64
 	compactions                                         compactionState
 	isReclaiming                                        bool
@@ -111,6 +112,18 @@ func (store *Store) flushLargestBuffers(excessBytes int64) {
 	}
 }
 
+// takeCheckpointTurn spreads the checkpoints that release one segment over time. Nearly every replica
+// pins it, and the nodes of a cluster reach its age limit together.
+func (store *Store) takeCheckpointTurn(now time.Duration) bool {
+	const maxSpreadTime, minTurnCount = 30 * time.Second, 300
+	if now < store.maintenance.nextCheckpointTime {
+		return false
+	}
+	spacing := min(store.getErasureSlack()/2, maxSpreadTime) / time.Duration(max(len(store.shardsByID), minTurnCount))
+	store.maintenance.nextCheckpointTime = max(store.maintenance.nextCheckpointTime, now-maintenanceInterval) + spacing
+	return true
+}
+
 // truncateLog releases the oldest segment while the log is too large, or too old for the erasure
 // deadline. The log is kept that long so that a follower rarely needs a snapshot.
 func (store *Store) truncateLog() {
@@ -136,6 +149,7 @@ func (store *Store) truncateLog() {
 		return
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
+	isUrgent := logBytes > limit*5/4 || lowestTimestamp < target
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
 	writtenBytes := store.log.GetStats().WrittenBytes
 	mayRewrite := logBytes > limit && writtenBytes >= store.maintenance.nextRewriteBytes
@@ -147,7 +161,9 @@ func (store *Store) truncateLog() {
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
 			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
-				pinning.RequestCheckpoint()
+				if !pinning.IsCheckpointing() && (isUrgent || store.takeCheckpointTurn(now)) {
+					pinning.RequestCheckpoint()
+				}
 			} else if mayRewrite && checkpointIndex == commitIndex {
 				// A shard without a quorum would otherwise pin the segment for as long as others write.
 				group.Truncate(checkpointIndex)

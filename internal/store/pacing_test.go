@@ -1,0 +1,60 @@
+package store
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+func TestBacklogOfAReturningFollowerIsReadInSmallSteps(t *testing.T) {
+	const entryCount = 5000
+	cluster := startTestClusterWithMemory(t, 5, 256<<20)
+	leader, follower := cluster.waitForLeader(), cluster.listFollowers()[0]
+	follower.kill()
+	cluster.world.RunFor(time.Second)
+	for range entryCount {
+		cluster.sendRequest(leader, cluster.makePut("key", "old"), 500*time.Microsecond)
+	}
+	commitTimestamp := cluster.put("key", "new")
+
+	cluster.startNode(follower)
+	getReadCount := func() uint64 { return leader.store.GetStats().Log.CacheMissCount }
+	previousCount := getReadCount()
+	cluster.waitUntil("the follower has caught up", time.Second, func() bool {
+		require.Less(t, getReadCount()-previousCount, uint64(entryCount/3), "entries read within a millisecond")
+		previousCount = getReadCount()
+		return follower.isVerified()
+	})
+	require.Greater(t, getReadCount(), uint64(entryCount*9/10))
+	cluster.requireValueOnReplica(follower, "key", commitTimestamp, "new")
+}
+
+func TestCheckpointsThatReleaseAnOldSegmentAreSpreadOut(t *testing.T) {
+	const shardCount = 120
+	cluster := startTestClusterWithMemory(t, 5, 256<<20)
+	cluster.world.RunFor(5 * time.Second)
+	leader := cluster.waitForLeader()
+	var keys [][]byte
+	var shardIDs []identity.ShardID
+	for index := range identity.ShardID(shardCount) {
+		keys, shardIDs = append(keys, fmt.Appendf(nil, "%03d", index)), append(shardIDs, testShardID+1+index)
+	}
+	cluster.runOperation(leader, func(done func(*pb.Error)) { leader.store.Split(testShardID, keys, shardIDs, done) })
+	for _, key := range keys {
+		cluster.put(string(key), "value")
+	}
+	getCheckpointCount := func() uint64 { return leader.store.GetStats().Replicas.Checkpoints }
+	startTimestamp := hlc.FromTime(cluster.world.GetWallTime())
+	for stepCount := 0; leader.store.GetErasedThrough() < startTimestamp; stepCount++ {
+		require.Less(t, stepCount, 300, "the erasure deadline has passed")
+		previousCount := getCheckpointCount()
+		cluster.world.RunFor(100 * time.Millisecond)
+		require.Less(t, getCheckpointCount()-previousCount, uint64(shardCount*2/3))
+	}
+}
