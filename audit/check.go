@@ -14,7 +14,7 @@ type checker struct {
 
 func checkRecord(record *record, report *report) {
 	inferOutcomes(record, report)
-	checker := checker{report, buildModel(record.writes), record}
+	checker := checker{report, buildModel(record), record}
 	for _, read := range record.reads {
 		checker.checkRows(read)
 	}

@@ -30,25 +30,31 @@ func makeValidRecord() *record {
 	}
 }
 
+func addTiedPut(record *record) {
+	record.writes = append(record.writes, &writeRecord{id: 6, puts: []string{"c"}, startTime: 7, endTime: 8, writeResult: writeResult{outcome: outcomeAcknowledged, commit: 40}})
+}
+
 func TestEachWrongAnswerBreaksItsPromise(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		damage   func(*record)
 		expected []promise
 	}{
-		"none":                      {func(*record) {}, nil},
-		"tie survives":              {func(record *record) { record.reads[0].rows = append([]row{{"a", 1, 10}}, record.reads[0].rows...) }, []promise{promiseRule}},
-		"later put is lost":         {func(record *record) { record.reads[0].rows = record.reads[0].rows[1:] }, []promise{promiseRule}},
-		"half of a batch":           {func(record *record) { record.reads[0].rows = slices.Delete(record.reads[0].rows, 1, 2) }, []promise{promiseRule}},
-		"pages differ in timestamp": {func(record *record) { record.reads[0].pageTimestamps[1]++ }, []promise{promiseRule}},
-		"purge acts before commit":  {func(record *record) { record.reads[1].rows = record.reads[1].rows[:1] }, []promise{promiseReplicas}},
-		"read goes back":            {func(record *record) { record.reads[2].pageTimestamps, record.reads[2].rows = []uint64{39}, nil }, []promise{promiseFreshness}},
-		"read misses a write":       {func(record *record) { record.reads[0].startTime = 13 }, []promise{promiseFreshness}},
-		"write below a purge":       {func(record *record) { record.writes[1].startTime = 7 }, []promise{promiseWriteOrder}},
-		"cutoff misses a write":     {func(record *record) { record.writes[2].startTime = 6 }, []promise{promiseCutoff}},
-		"retry applies again":       {func(record *record) { record.writes[0].repeatedResults[0].commit++ }, []promise{promiseRetries}},
-		"name applies again":        {func(record *record) { record.writes[2].repeatedResults[0].cutoff++ }, []promise{promiseNames}},
-		"false precondition passes": {func(record *record) { record.writes[4].precondition.timestamp = 0 }, []promise{promisePreconditions}},
-		"receipt is lost":           {func(record *record) { clear(record.receipts) }, []promise{promiseReceipts}},
+		"none":                       {func(*record) {}, nil},
+		"tie survives":               {func(record *record) { record.reads[0].rows = append([]row{{"a", 1, 10}}, record.reads[0].rows...) }, []promise{promiseRule}},
+		"later put is lost":          {func(record *record) { record.reads[0].rows = record.reads[0].rows[1:] }, []promise{promiseRule}},
+		"half of a batch":            {func(record *record) { record.reads[0].rows = slices.Delete(record.reads[0].rows, 1, 2) }, []promise{promiseRule}},
+		"pages differ in timestamp":  {func(record *record) { record.reads[0].pageTimestamps[1]++ }, []promise{promiseRule}},
+		"purge acts before commit":   {func(record *record) { record.reads[1].rows = record.reads[1].rows[:1] }, []promise{promiseReplicas}},
+		"read goes back":             {func(record *record) { record.reads[2].pageTimestamps, record.reads[2].rows = []uint64{39}, nil }, []promise{promiseFreshness}},
+		"read misses a write":        {func(record *record) { record.reads[0].startTime = 13 }, []promise{promiseFreshness}},
+		"write below a purge":        {func(record *record) { record.writes[1].startTime = 7 }, []promise{promiseWriteOrder}},
+		"cutoff misses a write":      {func(record *record) { record.writes[2].startTime = 6 }, []promise{promiseCutoff}},
+		"retry applies again":        {func(record *record) { record.writes[0].repeatedResults[0].commit++ }, []promise{promiseRetries}},
+		"name applies again":         {func(record *record) { record.writes[2].repeatedResults[0].cutoff++ }, []promise{promiseNames}},
+		"false precondition passes":  {func(record *record) { record.writes[4].precondition.timestamp = 0 }, []promise{promisePreconditions}},
+		"two puts at one timestamp":  {addTiedPut, nil},
+		"each of two such puts wins": {func(record *record) { addTiedPut(record); record.reads[2].rows[0].writeID = 6 }, []promise{promiseRule}},
+		"receipt is lost":            {func(record *record) { clear(record.receipts) }, []promise{promiseReceipts}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			damaged, results := makeValidRecord(), newReport()

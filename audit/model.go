@@ -66,9 +66,17 @@ type model struct {
 	histories map[string]*keyHistory
 }
 
-// buildModel uses the writes that have a commit timestamp.
-func buildModel(writes []*writeRecord) *model {
-	built := &model{histories: map[string]*keyHistory{}}
+// buildModel uses the writes that have a commit timestamp. Which of two writes of a key at one
+// timestamp wins depends on whether they crossed shards, which a client cannot know. So a put wins
+// if a read has returned it, and otherwise a point delete; every other read must then agree.
+func buildModel(record *record) *model {
+	built, writes := &model{histories: map[string]*keyHistory{}}, record.writes
+	isReturned := map[row]bool{}
+	for _, read := range record.reads {
+		for _, returned := range read.rows {
+			isReturned[returned] = true
+		}
+	}
 	for _, write := range writes {
 		for _, key := range slices.Concat(write.puts, write.deletes) {
 			if built.histories[key] == nil {
@@ -82,8 +90,22 @@ func buildModel(writes []*writeRecord) *model {
 			built.addWrite(write)
 		}
 	}
-	for _, history := range built.histories {
-		slices.SortFunc(history.versions, func(left, right version) int { return cmp.Compare(left.timestamp, right.timestamp) })
+	for key, history := range built.histories {
+		getRank := func(tied version) int {
+			switch {
+			case isReturned[row{key, tied.writeID, tied.timestamp}]:
+				return 2
+			case tied.writeID == 0:
+				return 1
+			}
+			return 0
+		}
+		slices.SortFunc(history.versions, func(left, right version) int {
+			if left.timestamp != right.timestamp {
+				return cmp.Compare(left.timestamp, right.timestamp)
+			}
+			return getRank(left) - getRank(right)
+		})
 		history.cutoffs.finishPoints()
 		history.acknowledged.finishPoints()
 	}

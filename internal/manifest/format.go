@@ -58,11 +58,8 @@ func getPayloadAt(data []byte, offset int) ([]byte, bool) {
 	return rest[:length], crc32.Checksum(rest[:length], checksumTable) == binary.LittleEndian.Uint32(header[24:])
 }
 
-// Decode returns the checkpoints in the contents of a manifest file, ordered by shard ID. It
-// ignores a damaged last frame, which is a commit that a crash interrupted.
-func Decode(data []byte) ([]*manifestpb.Checkpoint, error) { return decodeFile(data, removalSet{}) }
-
-// decodeFile is Decode, and also fills removals.
+// decodeFile returns the checkpoints in the contents of a manifest file, ordered by shard ID, and
+// fills removals. It ignores a damaged last frame, which is a commit that a crash interrupted.
 func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
 	offset := 0

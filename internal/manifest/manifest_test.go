@@ -86,10 +86,10 @@ func TestOnlyAnUnsealedLastFrameMayBeTorn(t *testing.T) {
 	for offset := range int(manifest.size) {
 		data := fileSystem.ReadFile(testPath)
 		data[offset] ^= 0x10
-		_, err := Decode(data)
+		_, err := decodeFile(data, removalSet{})
 		require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
 		if offset >= lastFrameOffset {
-			checkpoints, err := Decode(data[:manifest.size])
+			checkpoints, err := decodeFile(data[:manifest.size], removalSet{})
 			require.NoError(t, err)
 			require.Len(t, checkpoints, 1)
 			require.Equal(t, "first", string(checkpoints[0].Metadata))
@@ -111,7 +111,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	frame[4]++
 	binary.LittleEndian.PutUint32(frame[28:], crc32.Checksum(frame[:28], checksumTable))
-	_, err = Decode(frame)
+	_, err = decodeFile(frame, removalSet{})
 	require.ErrorContains(t, err, "format version 2 is not supported")
 }
 
@@ -121,7 +121,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(frame)
 	f.Add(frame[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkpoints, _ := Decode(data)
+		checkpoints, _ := decodeFile(data, removalSet{})
 		// The payload decoder gets the input too, as if its checksum had matched.
 		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}) == nil {
 			checkpoints = append(checkpoints, set.listCheckpoints()...)

@@ -28,7 +28,7 @@ func (cluster *cluster) startLoad() {
 
 // advanceShard raises the timestamp of key's shard, as a majority of wrong clocks would. Beyond the
 // maximum clock offset, the clocks that peers exchange no longer hide a missing rule between shards.
-// It uses a read, because a command would depend on the rules that the lead is meant to test.
+// It uses a read, because a command would depend on the rules under test.
 func (cluster *cluster) advanceShard(key []byte, timestamp hlc.Timestamp) {
 	for _, machine := range cluster.listRunning() {
 		store := machine.node.Store
