@@ -49,12 +49,15 @@ func TestCheckpointsThatReleaseAnOldSegmentAreSpreadOut(t *testing.T) {
 	for _, key := range keys {
 		cluster.put(string(key), "value")
 	}
-	getCheckpointCount := func() uint64 { return leader.store.GetStats().Replicas.Checkpoints }
 	startTimestamp := hlc.FromTime(cluster.world.GetWallTime())
-	for stepCount := 0; leader.store.GetErasedThrough() < startTimestamp; stepCount++ {
-		require.Less(t, stepCount, 300, "the erasure deadline has passed")
-		previousCount := getCheckpointCount()
-		cluster.world.RunFor(100 * time.Millisecond)
-		require.Less(t, getCheckpointCount()-previousCount, uint64(shardCount*2/3))
-	}
+	cluster.waitUntil("the log is erased", 30*time.Second, func() bool {
+		runningCount := 0
+		for local := range leader.store.listReplicas() {
+			if local.replica.IsCheckpointing() {
+				runningCount++
+			}
+		}
+		require.Less(t, runningCount, shardCount*2/3)
+		return leader.store.GetErasedThrough() >= startTimestamp
+	})
 }
