@@ -1,23 +1,31 @@
 package server
 
 import (
+	"fmt"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// Protobuf tags in kv.proto.
+// Protobuf field numbers and tags in kv.proto.
 const (
-	tagRequests     = 1<<3 | byte(protowire.BytesType)
+	requestsField   = 1
 	tagWriteRequest = 3<<3 | byte(protowire.BytesType)
 	tagScanRequest  = 5<<3 | byte(protowire.BytesType)
 )
+
+// maxDecodedRequestCount divides a message of many small requests. Decoded and answered at once, they
+// would take about 40 times its size, outside every budget.
+const maxDecodedRequestCount = 4096
 
 // requestBatch is a RequestBatch that decodes the usual requests with one allocation each, so that
 // the loop finds their parts in adjacent cache lines.
 type requestBatch struct {
 	pb.RequestBatch
 	messageBytes int
+	// undecoded is the rest of the message.
+	undecoded []byte
 }
 
 type writeAllocation struct {
@@ -35,19 +43,36 @@ type scanAllocation struct {
 }
 
 func (batch *requestBatch) UnmarshalVTUnsafe(encoded []byte) error {
-	batch.messageBytes = len(encoded)
-	for len(encoded) > 0 && encoded[0] == tagRequests {
-		message, length := protowire.ConsumeBytes(encoded[1:])
+	batch.messageBytes, batch.undecoded = len(encoded), encoded
+	return batch.decodeMore()
+}
+
+// decodeMore moves up to maxDecodedRequestCount requests from undecoded to Requests.
+func (batch *requestBatch) decodeMore() error {
+	for len(batch.undecoded) > 0 && len(batch.Requests) < maxDecodedRequestCount {
+		number, wireType, length := protowire.ConsumeField(batch.undecoded)
 		if length < 0 {
-			break
+			return fmt.Errorf("decode a request batch: %w", protowire.ParseError(length))
 		}
+		field := batch.undecoded[:length]
+		if batch.undecoded = batch.undecoded[length:]; number != requestsField {
+			continue
+		}
+		if wireType != protowire.BytesType {
+			return fmt.Errorf("decode a request batch: requests has wire type %d, expected %d", wireType, protowire.BytesType)
+		}
+		_, _, tagBytes := protowire.ConsumeTag(field)
+		message, _ := protowire.ConsumeBytes(field[tagBytes:])
 		request, err := decodeRequest(message)
 		if err != nil {
 			return err
 		}
-		batch.Requests, encoded = append(batch.Requests, request), encoded[1+length:]
+		batch.Requests = append(batch.Requests, request)
 	}
-	return batch.RequestBatch.UnmarshalVTUnsafe(encoded)
+	if len(batch.undecoded) == 0 {
+		batch.undecoded = nil // An idle stream does not retain its last message.
+	}
+	return nil
 }
 
 // decodeRequest gives the generated decoder the messages that it will need, if message begins with

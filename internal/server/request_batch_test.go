@@ -27,12 +27,30 @@ func FuzzRequestBatchEqualsTheGeneratedDecoding(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var expected pb.RequestBatch
 		var actual requestBatch
+		if len(encoded) > 2*maxDecodedRequestCount {
+			t.Skip("the batch may be decoded in parts")
+		}
 		if expected.UnmarshalVT(encoded) != nil {
 			require.Error(t, actual.UnmarshalVTUnsafe(encoded))
 		} else if actual.UnmarshalVTUnsafe(encoded) == nil {
-			require.True(t, proto.Equal(&expected, &actual.RequestBatch))
-		} else {
+			require.True(t, proto.Equal(&pb.RequestBatch{Requests: expected.Requests}, &actual.RequestBatch))
+		} else if proto.Unmarshal(encoded, &expected) == nil { // The generated decoder accepts some malformed unknown fields.
 			t.Fatal("a valid batch was refused")
 		}
 	})
+}
+
+func TestManyRequestsAreDecodedInPartsAndAllAnswered(t *testing.T) {
+	const requestCount = 3*maxDecodedRequestCount + 1
+	encoded, err := newGetBatch(requestCount).MarshalVT()
+	require.NoError(t, err)
+	var batch requestBatch
+	require.NoError(t, batch.UnmarshalVTUnsafe(encoded))
+	require.Equal(t, maxDecodedRequestCount, len(batch.Requests))
+
+	_, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
+	stream, err := client.Stream(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(newGetBatch(requestCount)))
+	require.Equal(t, map[pb.ErrorCode]int{0: requestCount}, countCodes(receiveAll(t, stream)))
 }

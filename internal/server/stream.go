@@ -80,14 +80,22 @@ func (stream *clientStream) receiveRequests() error {
 	server := stream.server
 	var batch requestBatch
 	for {
-		if err := stream.transport.receiveBatch(&batch); err != nil {
+		var err error
+		if batch.undecoded == nil {
+			err = stream.transport.receiveBatch(&batch)
+		} else {
+			err = batch.decodeMore()
+		}
+		if err != nil {
 			return err
 		}
 		stream.mutex.Lock()
 		for stream.queuedCount >= maxUnsentResponseCount && !stream.isClosed {
 			stream.canReceive.Wait()
 		}
-		stream.unansweredCount += len(batch.Requests)
+		if stream.unansweredCount += len(batch.Requests); stream.isClosed {
+			batch.undecoded = nil
+		}
 		stream.mutex.Unlock()
 
 		startTime := server.getUptime()

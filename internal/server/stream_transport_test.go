@@ -53,7 +53,7 @@ func TestStartingNodeRefusesFramedConnections(t *testing.T) {
 
 func TestInvalidFramedMessageClosesTheConnection(t *testing.T) {
 	_, connect := startFramedTest(t)
-	for _, input := range [][]byte{binary.BigEndian.AppendUint32(nil, pb.MaxMessageBytes+1), {0, 0, 0, 2, tagRequests, 9}} {
+	for _, input := range [][]byte{binary.BigEndian.AppendUint32(nil, pb.MaxMessageBytes+1), {0, 0, 0, 2, requestsField<<3 | 2, 9}} {
 		connection, err := connect()
 		require.NoError(t, err)
 		_, err = connection.Write(input)
