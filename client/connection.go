@@ -188,12 +188,15 @@ type withdrawnCall struct {
 // withdraw removes the pending calls for which getCause, which runs under mutex, returns an error.
 // It releases mutex often, because under overload a node has many pending calls.
 func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []withdrawnCall) {
-	const callsPerLock = 256
+	// A yield can take a millisecond in a busy process.
+	const callsPerLock = 4096
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	pending := &connection.pending
 	for _, queue := range [...]*callQueue{&pending.sent, &pending.retries, &pending.firstAttempts} {
 		isSent := queue == &pending.sent
+		var lastCause error
+		var failure *pb.Error
 		for index, endIndex := queue.firstIndex, queue.getEndIndex(); index < endIndex; index++ {
 			if index%callsPerLock == 0 {
 				connection.mutex.Unlock()
@@ -205,7 +208,10 @@ func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []
 				continue
 			}
 			if cause := getCause(call); cause != nil {
-				withdrawn = append(withdrawn, withdrawnCall{call, routing.NewTransportError(connection.node, cause, isSent)})
+				if !errors.Is(cause, lastCause) {
+					lastCause, failure = cause, routing.NewTransportError(connection.node, cause, isSent)
+				}
+				withdrawn = append(withdrawn, withdrawnCall{call, failure})
 				if isSent {
 					pending.removeSent(index)
 				} else {
@@ -216,6 +222,15 @@ func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []
 	}
 	connection.resumeSender()
 	return withdrawn
+}
+
+// sortRetries does nothing while the connection is down, when run may be withdrawing its calls.
+func (connection *connection) sortRetries() {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	if connection.downCause == nil {
+		connection.pending.sortRetries()
+	}
 }
 
 // resumeSender is called, under mutex, when the window may have moved.

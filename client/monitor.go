@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,9 @@ const (
 	// Of the calls that failed under one route, probeCount are retried per sweepInterval, and
 	// retriesPerRecovery more for each that succeeds. The backlog of an outage thus waits in the
 	// client, and leaves the nodes time for their elections.
-	probeCount, retriesPerRecovery = 8, 4
+	probeCount, retriesPerRecovery = 8, 32
+	// minSortedCallCount is how many calls a sweep must repeat for the queues to be sorted.
+	minSortedCallCount = 64
 	// maxPollCount limits the concurrent polls of single routes.
 	maxPollCount = 128
 	// refreshInterval separates requests for all routes; outageRefreshInterval does while no
@@ -79,6 +82,8 @@ type monitor struct {
 	routeVersion, sweptVersion uint64
 	// retryCounts holds the retries of each route since the last sweep, less those that recoveries allow.
 	retryCounts map[*pb.Route]int
+	// leaderChecks holds the results of checkLeader for one connection in one sweep, by the route of the attempt.
+	leaderChecks map[*pb.Route]error
 	// suspectRoutes holds the routes that failed or stalled since the last sweep.
 	suspectRoutes          map[*pb.Route]struct{}
 	sweepTime, refreshTime time.Duration
@@ -88,7 +93,7 @@ func newMonitor(client *Client) *monitor {
 	return &monitor{
 		client: client, wake: make(chan struct{}, 1),
 		polling: map[identity.ShardID]bool{}, suspectRoutes: map[*pb.Route]struct{}{},
-		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{},
+		recoveryCounts: map[*pb.Route]int{}, retryCounts: map[*pb.Route]int{}, leaderChecks: map[*pb.Route]error{},
 	}
 }
 
@@ -146,12 +151,13 @@ func (monitor *monitor) run() {
 			return
 		}
 		if isDue := now-monitor.sweepTime >= sweepInterval; monitor.isSweepRequested.Swap(false) || isDue {
-			monitor.sweepPending(now)
+			withdrawnCalls := monitor.sweepPending(now)
 			if isDue {
 				monitor.sweepTime = now
 				clear(monitor.retryCounts)
 				monitor.pollRoutes(now)
 			}
+			monitor.retryCalls(withdrawnCalls)
 		}
 		// A pass visits every waiting call. Resting at least as long bounds its share of a core.
 		time.Sleep(max(minPassInterval, min(client.getTime()-now, sweepInterval)))
@@ -211,7 +217,8 @@ func (client *Client) isLeaderResponsive(route *pb.Route, now time.Duration) boo
 	return client.connections[identity.NodeID(route.GetLeaderNodeId())].isResponsive(now)
 }
 
-func (monitor *monitor) sweepPending(now time.Duration) {
+// sweepPending withdraws the attempts that have ended, timed out or have a new leader. It returns the oldest first.
+func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCall) {
 	version := monitor.client.routeVersion.Load()
 	hasNewRoutes := version != monitor.sweptVersion
 	monitor.sweptVersion = version
@@ -224,7 +231,8 @@ func (monitor *monitor) sweepPending(now time.Duration) {
 		if silence < attemptTimeout/2 {
 			extraTimeout = busyTimeout
 		}
-		for _, withdrawn := range connection.withdraw(func(call *call) error {
+		clear(monitor.leaderChecks)
+		withdrawn = append(withdrawn, connection.withdraw(func(call *call) error {
 			switch age := now - call.attemptTime; {
 			case call.getEndCause(now) != nil:
 				return errCallEnded
@@ -239,23 +247,43 @@ func (monitor *monitor) sweepPending(now time.Duration) {
 				checkCount++
 			}
 			return err
-		}) {
-			withdrawn.call.handleFailure(withdrawn.failure)
+		})...)
+	}
+	slices.SortFunc(withdrawn, func(left, right withdrawnCall) int { return cmp.Compare(left.call.startTime, right.call.startTime) })
+	return withdrawn
+}
+
+// retryCalls repeats or ends calls, and lets a failover's backlog pass the younger calls of an earlier one.
+func (monitor *monitor) retryCalls(calls []withdrawnCall) {
+	for _, withdrawn := range calls {
+		withdrawn.call.handleFailure(withdrawn.failure)
+	}
+	if len(calls) >= minSortedCallCount {
+		for _, connection := range monitor.client.listConnections() {
+			connection.sortRetries()
 		}
 	}
 }
 
 // checkLeader returns an error if a responsive node other than node leads the shard of a stalled call.
-func (monitor *monitor) checkLeader(call *call, node identity.NodeID, now time.Duration) error {
-	client := monitor.client
+func (monitor *monitor) checkLeader(call *call, node identity.NodeID, now time.Duration) (err error) {
+	client, attemptRoute := monitor.client, call.retry.GetRoute()
+	if err, isChecked := monitor.leaderChecks[attemptRoute]; isChecked {
+		return err
+	}
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
 	route := call.findSegment().Route
 	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != node && client.connections[leader].isResponsive(now) {
-		return errLeaderChanged
+		err = errLeaderChanged
+	} else {
+		monitor.suspectRoutes[route] = struct{}{}
 	}
-	monitor.suspectRoutes[route] = struct{}{}
-	return nil
+	// After a split, the calls of one route may belong to different shards.
+	if route.GetShard().GetGeneration() == attemptRoute.GetShard().GetGeneration() && attemptRoute != nil {
+		monitor.leaderChecks[attemptRoute] = err
+	}
+	return err
 }
 
 // pollRoutes asks for each suspect route a node other than its leader, and refreshes all routes

@@ -1,5 +1,14 @@
 package client
 
+import (
+	"cmp"
+	"slices"
+)
+
+// retryWindowSize limits the window while retries wait. A failover's backlog then queues in the client,
+// where the older calls of a shard that recovers later can pass it.
+const retryWindowSize = 2048
+
 // callQueue is a FIFO queue whose calls have consecutive indexes, by which they can be removed.
 type callQueue struct {
 	// calls[i] has the index firstIndex+i, or is nil once it is removed. The first is not nil.
@@ -50,6 +59,13 @@ func (pending *pendingCalls) addCall(added *call) {
 	}
 }
 
+// sortRetries puts the oldest calls first. It changes their indexes.
+func (pending *pendingCalls) sortRetries() {
+	queue := &pending.retries
+	queue.calls = slices.DeleteFunc(queue.calls, func(queued *call) bool { return queued == nil })
+	slices.SortFunc(queue.calls, func(left, right *call) int { return cmp.Compare(left.startTime, right.startTime) })
+}
+
 // getUnsentCount may include removed calls, but is zero without an unsent one.
 func (pending *pendingCalls) getUnsentCount() int {
 	return len(pending.retries.calls) + len(pending.firstAttempts.calls)
@@ -68,9 +84,13 @@ func (pending *pendingCalls) removeSent(tag uint64) *call {
 // size. They get the highest tags, in order.
 func (pending *pendingCalls) takeUnsent(calls []*call) (taken []*call, size int) {
 	for _, queue := range [...]*callQueue{&pending.retries, &pending.firstAttempts} {
+		endTag := pending.window.getEndTag()
+		if queue == &pending.retries {
+			endTag = min(endTag, pending.window.startTag+retryWindowSize)
+		}
 		for len(queue.calls) > 0 {
 			attemptSize := len(queue.calls[0].payload) + maxAttemptOverheadBytes
-			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= pending.window.getEndTag() {
+			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag {
 				return calls, size
 			}
 			next := queue.removeCall(queue.firstIndex)

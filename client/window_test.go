@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,25 @@ func TestRetryIsSentBeforeTheBacklog(t *testing.T) {
 	taken, _ := pending.takeUnsent(nil)
 	require.Len(t, taken, 2)
 	require.Same(t, retried, taken[0])
+}
+
+func TestOlderRetriesPassAQueuedBacklog(t *testing.T) {
+	var pending pendingCalls
+	addRetry := func(startTime time.Duration) *call {
+		added := &call{startTime: startTime}
+		added.retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN})
+		pending.addCall(added)
+		return added
+	}
+	for range 2 * retryWindowSize {
+		addRetry(time.Second)
+	}
+	pending.addCall(&call{})
+	taken, _ := pending.takeUnsent(nil)
+	require.Len(t, taken, retryWindowSize)
+	oldest := addRetry(time.Millisecond)
+	pending.sortRetries()
+	pending.removeSent(0)
+	taken, _ = pending.takeUnsent(nil)
+	require.Equal(t, []*call{oldest}, taken)
 }

@@ -40,6 +40,20 @@ Only a leader's two neighbors have its whole log, and a hash chose between them.
 node's shards went to one neighbor, which stayed overloaded until the balancer moved one 3 s later. The neighbors now take
 turns in key order: with 20 shards, no survivor gains more than half, where two failures of five had given one 3 of 4.
 
+## The client's backlog
+
+With two nodes paused, the longest write was still 830 to 1,000 ms, 350 to 500 ms after the elections. A trace of the client showed
+sweeps of 40 to 120 ms, which also held up the route polls. A sweep yielded the processor every 256 calls, and looked up a route and formatted
+an error for each. Fixing that shortened the sweeps to 20 to 70 ms, and the longest write not at all.
+
+The order was the cause. Shards recover some tens of milliseconds apart. The first one's whole backlog was sent at once, and the oldest
+calls of the next waited behind it on the node; a cross-shard write then paid that queue at each of its steps. Retries now have a window
+of 2,048, and wait in the client, oldest first. In alternating runs at 144,000 rows/s on a busy machine, the longest write was
+995, 967 and 983 ms without that, and 635, 745 and 705 ms with it.
+
+The same trace showed 1,800 calls taking 300 ms to resume after a leadership transfer, because each success released four more. It now
+releases 32; that was not measured by itself.
+
 ## What failed
 
 - Ignoring every leader that is down, not only one that is heard, dropped the appends of leaders that had merely stalled.
