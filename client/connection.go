@@ -317,6 +317,10 @@ func (connection *connection) sendBatches(ctx context.Context, stream streamTran
 		if attempts, size = connection.takeAttempts(attempts[:0]); len(attempts) == 0 {
 			select {
 			case <-connection.wake:
+				// The callers that the last responses have woken can then add their next calls to this batch.
+				if connection.client.pendingCalls.Load() > 1 {
+					runtime.Gosched()
+				}
 				continue
 			case <-ctx.Done():
 				return

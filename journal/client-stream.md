@@ -44,6 +44,15 @@ decided: with two or three processors, each hand-off waits behind other work. Th
 The cost is a second transport of about 250 lines. The gRPC stream remains for other languages, and behind
 `Options.UsesGRPCStream` for proxies.
 
+The framed connection first lost with 256 blocking callers, because gRPC's writer yields once before a small write and so
+collects larger batches. The client's sender now yields too, if other calls are pending. Thousands of calls per second,
+the median of four alternating runs, whose ranges overlap:
+
+| | gRPC stream | Framed | The client yields | The node yields too (not kept) |
+|---|---|---|---|---|
+| Get | 151 | 148 | 182 | 194 |
+| Put, 200 B | 80 | 72 | 96 | 83 |
+
 With TLS, each 16 KiB record was a system call. Collecting a message's records took a 50-row read from 90, 89 and 74 µs
 of node CPU to 74, 72 and 64 µs (256 callers, alternating); long scans did not change beyond the noise.
 
