@@ -67,6 +67,10 @@ holds purged rows, so it keeps its erasure watermark, and is removed as soon as 
 My first version marked a spare by clearing its table pointer. A compaction plan pins nothing and read that pointer later.
 The engine's tests missed it; seed 288 of the simulation found it.
 
+Log segments had the opposite problem. Once entries were compressed, a log at 150,000 rows/s reached a 2-minute erasure
+deadline before its size limit, and a segment that is due is unlinked: 0 of 60 were recycled in a minute. A full segment is now
+released two eighths of the erasure period earlier, so that it is overwritten in time.
+
 ## The bursts that remained were not the disk
 
 They raised the read p99 as much as the write p99, in seconds without a slow sync. Execution traces showed:

@@ -142,6 +142,15 @@ func (log *Log) createSegmentFile(first *batch) error {
 	return fileSystem.SyncDirectory(log.options.Directory)
 }
 
+// GetRecyclableTimestamp returns the lowest timestamp in the oldest segment, if that is full and
+// waits for truncation, and otherwise hlc.MaxTimestamp.
+func (log *Log) GetRecyclableTimestamp() hlc.Timestamp {
+	if oldest := log.segments[0]; len(log.segments) > 1 && oldest.entryCount > 0 && oldest.length >= log.options.SegmentBytes {
+		return oldest.own.lowestTimestamp
+	}
+	return hlc.MaxTimestamp
+}
+
 // Rotate starts to raise GetLowestTimestamp: it removes the spare files, and seals the active segment
 // if that holds the lowest timestamp. Each sealed segment is then removed, not recycled, once no
 // group pins it.

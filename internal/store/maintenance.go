@@ -132,7 +132,9 @@ func (store *Store) truncateLog() {
 	target := store.getErasureTarget(physicalTime)
 	isOld := lowestTimestamp < max(target, store.getScheduledErasureTarget(physicalTime).Add(store.getErasureSlack())) ||
 		(len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
-	if logBytes <= limit && !isOld {
+	// A segment that is released early can be overwritten before it is due, and so be recycled.
+	isAging := store.log.GetRecyclableTimestamp() < store.getScheduledErasureTarget(physicalTime).Add(3*store.getErasureSlack())
+	if logBytes <= limit && !isOld && !isAging {
 		return
 	}
 	now, rotationInterval := store.options.Loop.GetMonotonicTime(), min(store.getErasureSlack()/2, 5*time.Second)
