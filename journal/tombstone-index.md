@@ -67,3 +67,5 @@ newer than it, so the ceiling usually decides, and a scan skips its first exact 
 In three alternating pairs of `BenchmarkOverlap` on a busy machine, the worst median ratio over the earlier shapes fell from
 1.96 to 1.37. The ceiling cannot help old rows that lie between newer tombstones. I added that shape, `gaps`; its worst
 ratio was 1.70 before and 1.83 after.
+A second set of three runs, without the old build, had worst ratios of 1.57 at the latest timestamp (1.70 for `gaps`) and 1.78
+at historical ones. Single cells vary by a third on this machine, so the slack is nearer 20% than 30%.
