@@ -104,6 +104,7 @@ func TestCreateGoldenDirectory(t *testing.T) {
 	write("delete-range", "--prefix", "row/7", "--yes")
 	write("delete", "row/015")
 	write("put", "row/700", "after the purge")
+	write("put", "row/compressed", strings.Repeat("a compressed entry ", 400))
 	putRows(99)
 	runner.requireExit(exitSuccess, "role", "grant", "golden-role", "read", "--prefix", "row/")
 	checks = append(checks, goldenCheck{[]string{"role", "list"}, "golden-role"},
