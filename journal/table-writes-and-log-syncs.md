@@ -37,7 +37,8 @@ latency in ms, weighted by time; one run of 5 s each, on a machine that was doin
 
 Each discard is a request of its own, so the steps can live in the file system wrapper, where they cover log segments too. I
 concluded that they need no pauses. Five real nodes that removed tables at once still filled the disk's queue for whole
-seconds, so each step is now followed by a pause of its own length. Pacing gains nothing in the first table, whose writers are not synchronized. It is there for the
+seconds, so each step is now followed by a pause of its own length. Truncating an unlinked file also emptied it for
+its other readers, which the file system's contract test caught. A write lease now proves that there are none. Pacing gains nothing in the first table, whose writers are not synchronized. It is there for the
 replicas that are, and for the processors that a merge takes from the event loop.
 
 ## Pacing

@@ -77,7 +77,6 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(path string) (File, error)
-	// Remove removes a file that is not open.
 	Remove(path string) error
 	Rename(oldPath, newPath string) error
 	// List returns the sorted names in directory.
@@ -93,7 +92,7 @@ type DiskUsage struct {
 	TotalBytes, AvailableBytes uint64
 }
 
-// File is an open file.
+// File is an open file. It stays readable after its name is removed.
 type File interface {
 	io.ReaderAt
 	io.WriterAt

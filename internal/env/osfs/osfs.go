@@ -30,7 +30,7 @@ func (fileSystem) Create(path string) (env.File, error) {
 
 func (fileSystem) Open(path string) (env.File, error) { return openFile(path, os.O_RDWR) }
 
-// Remove frees the file's blocks in steps, as Truncate does.
+// Remove frees the file's blocks in steps, as Truncate does, unless something else can still read them.
 func (fileSystem) Remove(path string) error {
 	handle, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
 	if err != nil {
@@ -40,8 +40,7 @@ func (fileSystem) Remove(path string) error {
 	if err := os.Remove(path); err != nil {
 		return err
 	}
-	var status unix.Stat_t
-	if unix.Fstat(int(handle.Fd()), &status) == nil && status.Nlink == 0 { // A hard link keeps the contents.
+	if isLastReference(handle) {
 		_ = file{handle}.Truncate(0) // After an error, closing frees the rest.
 	}
 	return nil
@@ -125,4 +124,18 @@ func (handle file) Truncate(size int64) error {
 		return err
 	}
 	return handle.File.Truncate(size)
+}
+
+// isLastReference reports whether the file has no name and no other handle, in any process. The
+// kernel grants a write lease only to a file's sole handle.
+func isLastReference(handle *os.File) bool {
+	var status unix.Stat_t
+	if unix.Fstat(int(handle.Fd()), &status) != nil || status.Nlink != 0 {
+		return false
+	}
+	if _, err := unix.FcntlInt(handle.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
+		return false
+	}
+	_, err := unix.FcntlInt(handle.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	return err == nil
 }

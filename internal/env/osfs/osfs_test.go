@@ -35,3 +35,17 @@ func TestEveryDeviceErrorIsAWritebackFailure(t *testing.T) {
 	require.False(t, isWritebackFailure(nil))
 	require.False(t, isWritebackFailure(unix.ENOSYS))
 }
+
+func TestLastReferenceHasNoNameAndNoOtherHandle(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "table")
+	handle, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
+	require.NoError(t, err)
+	require.False(t, isLastReference(handle))
+	reader, err := os.Open(path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(path))
+	require.False(t, isLastReference(handle))
+	require.NoError(t, reader.Close())
+	require.True(t, isLastReference(handle))
+	require.NoError(t, handle.Close())
+}
