@@ -37,11 +37,18 @@ func (run *auditRun) auditImport() {
 func (run *auditRun) auditLimits() {
 	key := makeKey(0, 0)
 	for name, invalidate := range map[string]func(*pb.WriteRequest){
-		"long key":      func(write *pb.WriteRequest) { write.Mutations[1].Key = make([]byte, 8<<10+1) },
-		"large value":   func(write *pb.WriteRequest) { write.Mutations[1].Value = make([]byte, 4<<20+1) },
-		"repeated key":  func(write *pb.WriteRequest) { write.Mutations[1].Key = []byte(key) },
-		"inverted span": func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"u", "t"}) },
-		"empty bound":   func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"t", ""}) },
+		"long key":            func(write *pb.WriteRequest) { write.Mutations[1].Key = make([]byte, 8<<10+1) },
+		"large value":         func(write *pb.WriteRequest) { write.Mutations[1].Value = make([]byte, 4<<20+1) },
+		"repeated key":        func(write *pb.WriteRequest) { write.Mutations[1].Key = []byte(key) },
+		"inverted span":       func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"u", "t"}) },
+		"empty bound":         func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"t", ""}) },
+		"empty key":           func(write *pb.WriteRequest) { write.Mutations[1].Key = nil },
+		"wrong home position": func(write *pb.WriteRequest) { write.HomePosition = 3 },
+		"large batch": func(write *pb.WriteRequest) {
+			for index := range 4 {
+				write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte(makeKey(1, index)), Value: make([]byte, 4<<20)})
+			}
+		},
 		"cutoff in milliseconds": func(write *pb.WriteRequest) {
 			write.RangeDeletes, write.Cutoff = convertSpans(allKeys), uint64(time.Now().UnixMilli())
 		},
@@ -53,6 +60,20 @@ func (run *auditRun) auditLimits() {
 		invalidate(write)
 		_, _, err := sendRequest(run.pickNode(), &pb.Request{Write: write}, callTimeout)
 		run.checkPromise(promiseLimits, getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a write with a %s returned %v", name, err)
+	}
+}
+
+// auditRequestIDs sends a put with each kind of unusable ID. No read may return its value.
+func (run *auditRun) auditRequestIDs() {
+	key := makeKey(0, 0)
+	used := run.runToEnd(&writeRecord{puts: []string{key}}).request.Id
+	for expected, id := range map[pb.ErrorCode]*pb.RequestId{
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT: {ClientId: used.ClientId, Sequence: used.Sequence, Timestamp: used.Timestamp + 1},
+		pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:  {ClientId: used.ClientId, Sequence: used.Sequence + 1, Timestamp: used.Timestamp - uint64(11*time.Minute)},
+	} {
+		write := makeWriteRequest(&writeRecord{id: run.lastWriteID.Add(1), puts: []string{key}}, id)
+		_, _, err := sendRequest(run.pickNode(), &pb.Request{Write: write}, callTimeout)
+		run.checkPromise(promiseRetries, getFailure(err).GetCode() == expected, "a write with ID %v returned %v, expected %v", id, err, expected)
 	}
 }
 

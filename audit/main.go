@@ -95,6 +95,7 @@ func (run *auditRun) recordHistory() {
 		elapsed := run.auditErasure(0)
 		run.checkPromise(promiseErasure, elapsed <= erasureDeadline, "erasure in a healthy cluster took %v, above the deadline of %v", elapsed, erasureDeadline)
 		run.countEvents("seconds until the last erasure report", int(elapsed.Seconds()))
+		run.auditRequestIDs()
 	}
 	erasures.Wait()
 	paths := findValues(run.nodes, run.erasedValues...)

@@ -28,7 +28,7 @@ election let a rolled-back replica skip its rejoin.
 | Expire the witness by age | Depends on a clock, and proves nothing within the period. |
 | Peers reject a predecessor that is not the last lineage they saw | Wrong when a node restarts twice unseen: an intact replica would need an operator. |
 | **Peers reject a second successor of one lineage** | Chosen. It has no false positives, and needs no format change. |
-| The same, stored durably with the rejoin marker | Would close the case in which every reachable peer has restarted since the move. Not built: it changes the replicated state. |
+| The same, stored durably with the rejoin marker | Closes the case in which every reachable peer has restarted since the move. [Built later](moved-directories.md), in place of the above. |
 
 ## What the auditor missed at first
 
@@ -39,7 +39,58 @@ has decoded a request. With a proxy that holds the peer traffic, the same build 
 One run joined another test's cluster, because a node of that cluster held a port of the `--join` list. The auditor
 now has a loopback address of its own, and binds each port before it starts a node.
 
+## The second review
+
+It covered every change after `0517afa`, and is model-labelled too. It found no wrong answer, lost write or broken
+erasure, by reading or by the auditor. It found three other defects.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| `sync_file_range` consumes a file's writeback error, and only `EIO` and `ENOSPC` were passed on. After `ENOLINK`, `ETIMEDOUT` or `EROFS`, the table's `fdatasync` would succeed. | Reading; no failing device was at hand | Only the errors that mean "unsupported" are ignored |
+| One 16 MiB stream message of tiny requests was decoded and answered at once, outside every budget | A node with `--memory 256MiB` peaked at 552 to 658 MiB, and took 15 to 50 s | 4,096 requests at a time: 95 to 105 MiB, 5 to 11 s |
+| The Go client appended a response batch's unknown fields to those of all earlier batches | A test with a field of a later release | Reset for each message |
+
+These suspicions were wrong:
+
+| Suspicion | Why not |
+|---|---|
+| The page cache takes an empty value for a point delete | A decoded value is never nil |
+| A pooled cursor keeps the `since` of a page update, and a get then misses versions | `Close` clears it |
+| A misrouted late retry, whose precondition is on another shard, is logged again | The store routes by the home key first |
+| An entry's pooled scratch buffer outlives its apply | Both decoders copy what they keep |
+| Raft takes a short or empty result of `Storage.Entries` for a gap | It takes it for the size limit |
+| A crash while a table overwrites an obsolete one exposes old rows | The file has a number that no checkpoint names, and holds the watermark at zero until it is removed |
+
+The auditor itself needed four corrections:
+
+- Its values were incompressible, so no entry was compressed, and it searched for their last bytes, which a match can
+  absorb. Half of the values now end in zeros, and it searches for the middle of the random part.
+- Its proxy waited for 23 bytes, where the client stream sends 4. Every `import` check but one was skipped, and the run
+  passed. Only the count of checks showed it.
+- Reads in the future hold the hybrid clocks still, and two shards then gave one key the same timestamp. That is
+  documented, but the model had no rule for it, and reported 48 false violations.
+- One run lost its two paused nodes at once, without a message. The shell that had started it in the background had ended, and stopped
+  processes then got `SIGHUP`; two `sleep` processes reproduced that. Later runs were in the foreground.
+
 ## Changed fault tests
+
+### After `0517afa`
+
+| Change | Verdict |
+|---|---|
+| The simulation's leading shard came from a `Resolve` instead of reads in the future | **Weaker.** A build that does not stamp a `Resolve` above its commit then had no leading shard: 23 of 1,000 seeds failed before, and none after. Restored with a read: 21. |
+| The simulation stopped duplicating forwarded writes, and checks every refusal | Stricter for refusals, **weaker** for duplicates of unacknowledged writes. Half of the duplicating faults now do each. |
+| `promotion` repeats an interrupted setup up to five times | The short form is stricter, because it asserts its backlog again. The full form was **weaker**: an election before the kill had failed it. Restored to one attempt; the short form reports its repetitions. |
+| Store and simulation tests use random values | As strict. Zeros would no longer fill the log. |
+| Erasure searches, now that entries are compressed | As strict in `erasure`, which searches two inner parts of random values and first requires them to be found. Stricter in the simulation, which exempts no late value: with retries logged again, 2 of 1,000 seeds fail. The auditor was blind to compression, as above. |
+| The largest writes have their full size under the race detector | As strict as before the weakening. |
+| Short scenarios limit their concurrency only under the race detector or on under five cores; `status` is not polled; `erasure` keeps its load; `corrupt-table` keeps its rate | As strict as before the weakening, except in those two environments. |
+| `checkpoint` crashes at each call stack, also of a snapshot installation, and at each step of a purge | Stricter. |
+| A node that cannot start after corruption fails the simulation | Stricter; its disk was replaced before. |
+| The test of an old copy on its former machine restarts the peers, also with a recovery election | Stricter. |
+| The pacer's model test settles for 20 s instead of 12, with other bounds | No fault test. It follows the rarer probes. |
+
+### Before
 
 | Change | Verdict |
 |---|---|
@@ -47,6 +98,6 @@ now has a loopback address of its own, and binds each port before it starts a no
 | `erasure`: a GC hold covers the final comparison of the load, and the held read uses the current time | Every assertion and limit is kept, and the hold is released before the next step. The steps with a hold, a stopped node and a destroyed disk now run without load, which is less coverage; the auditor searches files under load and faults. |
 | Scripted scenarios: 10 seeds became 8, and two timeouts grew | Weaker, and not needed. Restored. |
 | `TestLogOutlastsASlowSnapshot` slows the receiver instead of the sender | As strict: it fails without the fix that it guards. |
-| The simulation does not search the log for values that a late retry may have logged | Weaker than the promise. It is a known limit in `docs/audit.md`. |
+| The simulation does not search the log for values that a late retry may have logged | Weaker than the promise. [Since removed](late-copies-and-erasure.md). |
 | `overlap` takes 2,000 samples instead of 5,000 | The limit is unchanged. |
 | The short forms of `promotion` and the disk scenarios only report their backlog, and keep 4 calls in flight; `status` is polled for its explanation | The full forms are as strict. The short forms, which `go test` runs, are weaker: `promotion` can pass without a backlog. |
