@@ -90,6 +90,22 @@ reached 399,000, because its window of 4,096 calls per node was full. With a win
 594,000 in a 9 s run. Four more pairs at 5 ms, while the host withheld 13 to 49 s of CPU per run, gave 450,000 to
 773,000 for the old client and 781,000 to 838,000 for the new; in the first pair the new one had lost, with 922,000.
 
+## Old against new through the interfaces
+
+Two alternating rounds, before the client's sender yielded. Calls per second, with node CPU per call in µs:
+
+| Operation | Before these changes | After, with the page cache too |
+|---|---|---|
+| Newest 50 rows, Go client | 34,900 (103), 53,000 (59) | 48,600 (48), 61,900 (51) |
+| Newest 50 rows, unary | 21,300 (161), 23,200 (152) | 27,100 (107), 33,900 (115) |
+| Put, Go client | 67,200 (53), 105,400 (32) | 50,200 (64), 94,100 (52) |
+| Put, unary | 30,500 (125), 28,600 (138) | 34,200 (106), 36,900 (174) |
+| Batch on 2 shards, Go client | 11,100 (411), 14,800 (312) | 16,500 (234), 20,100 (276) |
+| Put of 1 MiB, Go client | 31 (106,000), 85 (46,000) | 95 (66,000), 125 (62,000) |
+
+The loss for puts led to the yield above. A 1 MiB put remains expensive: in its profile, 36% was the first touch of new
+heap pages, and the nodes allocated about 20 bytes per byte written.
+
 ## The home of a cross-shard write
 
 The home was the shard of the lowest key, so half of the cross-shard messages were prepared on a participant, where
