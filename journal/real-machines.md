@@ -21,6 +21,20 @@ The saved logs and counters, and a rehearsal on 24 servers with the longest writ
 | Symptom | Cause | Change |
 |---|---|---|
 | One generator's calls to one node timed out for four minutes | That node had refused 164,529 scans as overloaded, and its mean request took 1 s, against 50 ms elsewhere. A rehearsal reproduced it: a generator's machine lost over a third of its cores to its host, and its tunnel could not carry the read results. Its connections had round trips of 0.3 to 1 s and up to 14% retransmission. Such a connection's rows could fill the node's whole response budget, 200 MB, with the responses to writes behind them. The earlier fix, reconnecting a silent stream, missed this: the stream was never silent. | A stream that falls 250 ms behind queues at most 1 MiB more, so other clients are not refused. The slow client's own calls still time out. |
-| Eight nodes stalled for 4 s at once | Their loops and their log syncs were late together, which points to their host. Their peers declared the worst of them down and up about five times. | None here. |
+| Eight nodes stalled for 4 s at once | I first blamed their host, because their loops and log syncs were late together. Then it recurred on all 120 servers, again about 390 s after the first write. That is when the first log segment reached its age limit, on every node, and all 375 replicas of each began a checkpoint. Writes waited up to 3.3 s. | Those checkpoints are spread over up to 30 s. Only a simulated test shows the effect: the 10-minute run was not repeated. |
 | Writes of 3.6 s when a zone was cut off | Only cross-shard writes. A coordinator does not watch most participants, so it waited 0.6 s for the old leader, then 1.2 s for another voter in the same zone, and the write aborted. | After 150 ms of silence it asks the other voters who leads. In virtual time, 90 of 90 such writes finish within 1 s, instead of 75. |
 | Writes of 3.1 s when the zone returned | [Catch-up reads](catch-up-bursts.md) on the leaders' loops. | They are paced. |
+| About 340 connections per node at 980 nodes | Not reproduced as such. At 900 nodes the median was 138 to other nodes, and 312 with the clients' connections. A cross-shard write connects its two leaders. | None: an idle connection costs less than a new handshake. |
+
+## The second runs at 120 and 1,000 machines
+
+- Faults at 1,000 machines are routes that each server installs at one wall-clock instant. A partition from
+  outside takes up to 30 s to reach every machine, which probably explains the earlier 18 to 29 s.
+- The zone was cut off a minute after the loss of 2%, because the two together can leave a shard with two of five voters.
+- The first fault run at 120 servers began just as every table reached the erasure deadline. Writes waited
+  2.5 s before the first fault, so it was repeated on a new cluster; the document has both.
+- Restarting servers between settings spoiled a comparison, because they replayed their logs under load.
+  Settings that change within one run were faster and less noisy ([packets.md](packets.md)).
+- Still open: on saturated one-core machines the directory's leader is replaced about once a minute, and the
+  planner keeps moving shards. Whether the moves follow from the generators' uneven traffic or from the new
+  leaders was not determined. The directory's voters also carry a full share of data shards.
