@@ -21,7 +21,8 @@ type tableFile struct {
 
 	// fileSet.mutex guards these fields.
 	referenceCount int
-	wasSpare       bool
+	// wasObsolete keeps the file from becoming a spare later: it was one, or a failed removal may have unlinked it.
+	wasObsolete bool
 	// erasedThrough is the file's watermark while no checkpoint accounts for it.
 	erasedThrough hlc.Timestamp
 }

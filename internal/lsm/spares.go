@@ -60,9 +60,10 @@ func (spares *spareSet) addFile(added spareFile) (isAdded bool) {
 func (set *fileSet) keepSpare(file *tableFile) (isKept bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if file.Table != nil && !file.wasSpare && set.spares.addFile(spareFile{file: file, byteCount: file.FileBytes}) {
-		file.referenceCount, file.wasSpare, isKept = 1, true, true
+	if file.Table != nil && !file.wasObsolete && set.spares.addFile(spareFile{file: file, byteCount: file.FileBytes}) {
+		file.referenceCount, isKept = 1, true
 	}
+	file.wasObsolete = true
 	return isKept
 }
 

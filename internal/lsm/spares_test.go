@@ -1,10 +1,13 @@
 package lsm
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
@@ -45,6 +48,28 @@ func TestSpareIsRemovedAtEachLimit(t *testing.T) {
 			shard.requireErasedSpare()
 		})
 	}
+}
+
+func TestRemovedFileIsNoSpareAfterAFailedDirectorySync(t *testing.T) {
+	shard := newFixture(t)
+	shard.putKeys(10, "a", "b")
+	shard.publishCheckpoint(15)
+	hasRemoved := false
+	shard.fs.SetInjector(func(operation memfs.Operation, path string) error {
+		hasRemoved = hasRemoved || operation == memfs.OperationRemove && strings.HasSuffix(path, ".table")
+		if hasRemoved && operation == memfs.OperationSyncDirectory {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	shard.compactTables()
+	require.True(t, hasRemoved)
+
+	shard.fs.SetInjector(nil)
+	shard.engine.LimitSpares(1<<20, 0)
+	require.NoError(t, shard.engine.Reclaim(15))
+	shard.compactTables()
+	shard.requireValues(15, "a@10", "b@10")
 }
 
 func TestShorterTableLeavesNothingOfItsSpare(t *testing.T) {

@@ -254,6 +254,9 @@ func (replica *Replica) observeCandidate(message *Message) {
 		replica.sendHeartbeat(message.From)
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
+	case replica.leaderID != 0 && !replica.host.Liveness.IsWatched(replica.leaderID.GetNode()):
+		// This replica has not applied the change that added its leader, so it would never notice a failure.
+		replica.forgetLeader()
 	case replica.leaderID != 0:
 		kept := replica.getEarlyPreVote()
 		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) &&
