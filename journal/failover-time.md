@@ -54,6 +54,13 @@ of 2,048, and wait in the client, oldest first. In alternating runs at 144,000 r
 The same trace showed 1,800 calls taking 300 ms to resume after a leadership transfer, because each success released four more. It now
 releases 32; that was not measured by itself.
 
+Before that change, one pass on an otherwise idle 32-vCPU machine with a contended host gave these longest writes at the three faults:
+`leader-kill` 446, 115 and 99 ms; `leader-pause` 635, 725 and 676; `leader-partition` 688, 668 and 590; `stalled-disk` 469, 432 and 475;
+`two-nodes` 1,004, 293 and 440. `rolling-restart` had 29 ms, and `overload` recovered in time.
+
+What remains is capacity. With two of five nodes gone, three lead everything at 80% of the peak of five, and returning nodes get no
+leadership for 10 s. A shorter delay was not tried. `slow-disks` elects in 20 to 36 s, where one earlier run took 16 s; the cause was not isolated.
+
 ## What failed
 
 - Ignoring every leader that is down, not only one that is heard, dropped the appends of leaders that had merely stalled.
