@@ -38,6 +38,8 @@ type electionState struct {
 	nextQueryTime time.Duration
 	// leaderChangeTime is when the replica started, or last had a leader.
 	leaderChangeTime time.Duration
+	// unlistedLeader is the node that watchUnlistedLeader watches, or zero.
+	unlistedLeader identity.NodeID
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
 	// earlyPreVote is the best candidate's request that came while this replica followed a leader.
@@ -54,6 +56,7 @@ func (replica *Replica) handleLeaderChange() {
 		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	}
 	replica.leaderID = identity.ReplicaID(status.Lead)
+	replica.watchUnlistedLeader(replica.leaderID.GetNode())
 	isLeader := status.RaftState == raft.StateLeader
 	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.hardState.Term) {
 		replica.stopLeading()
@@ -73,6 +76,21 @@ func (replica *Replica) handleLeaderChange() {
 		replica.scheduleCampaign(replica.getCampaignBackoff())
 	}
 	replica.host.Listener.OnRouteChanged(replica)
+}
+
+// watchUnlistedLeader watches node in place of the previous one, unless it is zero or in the descriptor. A
+// replica that has not applied the change that added its leader would otherwise follow it after its failure.
+func (replica *Replica) watchUnlistedLeader(node identity.NodeID) {
+	if replica.state.Descriptor.FindReplica(node) != nil {
+		node = 0
+	}
+	if node != 0 {
+		replica.host.Liveness.Watch(node)
+	}
+	if previous := replica.election.unlistedLeader; previous != 0 {
+		replica.host.Liveness.Unwatch(previous)
+	}
+	replica.election.unlistedLeader = node
 }
 
 // scaleElectionTimeout lets an election finish on slow disks and starved nodes. It waits for up to
@@ -254,9 +272,6 @@ func (replica *Replica) observeCandidate(message *Message) {
 		replica.sendHeartbeat(message.From)
 	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
 		_ = replica.raft.ForgetLeader()
-	case replica.leaderID != 0 && !replica.host.Liveness.IsWatched(replica.leaderID.GetNode()):
-		// This replica has not applied the change that added its leader, so it would never notice a failure.
-		replica.forgetLeader()
 	case replica.leaderID != 0:
 		kept := replica.getEarlyPreVote()
 		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) &&
