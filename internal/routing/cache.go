@@ -132,7 +132,8 @@ func mergeRoutes(old, update *pb.Route) *pb.Route {
 		return update
 	}
 	hasNewerDescriptor := update.Shard.Generation > old.Shard.Generation
-	hasNewerHint := update.Term > old.Term || (update.Term == old.Term && old.LeaderNodeId == 0 && update.LeaderNodeId != 0)
+	// A term has one leader, but the old hint may name the target of a transfer that lost that term.
+	hasNewerHint := update.Term > old.Term || (update.Term == old.Term && update.LeaderNodeId != 0 && update.LeaderNodeId != old.LeaderNodeId)
 	switch {
 	case old.Shard.Id != update.Shard.Id || hasNewerDescriptor == hasNewerHint:
 		if hasNewerDescriptor {

@@ -64,6 +64,7 @@ func TestCacheOrdersLeaderHintsByTerm(t *testing.T) {
 		expectedGeneration uint64
 	}{
 		{newRoute(2, 2, "", "", 0, 6), true, 0, 2},
+		{newRoute(2, 2, "", "", 1, 6), true, 1, 2}, // The target of a transfer, which then loses the election.
 		{newRoute(2, 2, "", "", 3, 6), true, 3, 2},
 		{newRoute(2, 2, "", "", 0, 6), false, 3, 2},
 		{newRoute(2, 2, "", "", 4, 5), false, 3, 2},
