@@ -135,6 +135,8 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 		}
 		return run.leader
 	})
+	// A new shard's first entries count as due for erasure, so two log rotations flush every buffer.
+	harness.Sleep(selectSize(harness, 11*time.Second, 0))
 	bufferBudgetBytes = int(config.NodeMemoryBytes / 4)
 	run.keyCount = 2 * bufferBudgetBytes / promotionValueBytes / run.shardCount
 	return bufferBudgetBytes
