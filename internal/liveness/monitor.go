@@ -125,12 +125,13 @@ func (monitor *Monitor) Watch(node identity.NodeID) {
 	}
 	if monitor.peers[node] == nil {
 		now := monitor.getActiveTime()
-		monitor.peers[node] = &peer{
-			node: node, isLive: true, heardAt: now, confirmedAt: now, bootID: monitor.options.Transport.GetBootID(node),
-		}
+		monitor.peers[node] = &peer{node: node, isLive: true, heardAt: now, confirmedAt: now}
 		monitor.sortPeers()
 	}
-	monitor.peers[node].watchCount++
+	state := monitor.peers[node]
+	state.watchCount++
+	// A boot that ends before its first heartbeat still counts as a restart, if the caller has heard from it.
+	state.bootID = cmp.Or(state.bootID, monitor.options.Transport.GetBootID(node))
 }
 
 // Unwatch reverses one call to Watch.

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 const maxOffset = 500 * time.Millisecond
@@ -88,6 +89,18 @@ func TestSilentRestartIsReported(t *testing.T) {
 		world.RunFor(time.Second)
 		require.Equal(t, []peerEvent{{2, EventRestarted}}, nodes[1].events)
 	})
+}
+
+func TestBootThatEndsBeforeItsFirstHeartbeatCountsAsARestart(t *testing.T) {
+	world := simenv.NewWorld(1)
+	watcher, shortLived := startNode(world, 1, 2), startNode(world, 2, 0)
+	shortLived.process.Post(func() { shortLived.options.Transport.Send(1, transport.ChannelReplica, []byte("append")) })
+	world.RunFor(5 * time.Millisecond)
+	watcher.Watch(2)
+	shortLived.process.PowerOff()
+	startNode(world, 2, 2)
+	world.RunFor(time.Second)
+	require.Contains(t, watcher.events, peerEvent{2, EventRestarted})
 }
 
 func TestOneWayPartitionIsDownOnBothSides(t *testing.T) {

@@ -38,8 +38,8 @@ type electionState struct {
 	nextQueryTime time.Duration
 	// leaderChangeTime is when the replica started, or last had a leader.
 	leaderChangeTime time.Duration
-	// unlistedLeader is the node that watchUnlistedLeader watches, or zero.
-	unlistedLeader identity.NodeID
+	// watchedLeader is the node that watchLeader watches, or zero.
+	watchedLeader identity.NodeID
 	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
 	// earlyPreVote is the best candidate's request that came while this replica followed a leader.
@@ -56,7 +56,7 @@ func (replica *Replica) handleLeaderChange() {
 		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	}
 	replica.leaderID = identity.ReplicaID(status.Lead)
-	replica.watchUnlistedLeader(replica.leaderID.GetNode())
+	replica.watchLeader(replica.leaderID.GetNode())
 	isLeader := status.RaftState == raft.StateLeader
 	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.hardState.Term) {
 		replica.stopLeading()
@@ -78,19 +78,16 @@ func (replica *Replica) handleLeaderChange() {
 	replica.host.Listener.OnRouteChanged(replica)
 }
 
-// watchUnlistedLeader watches node in place of the previous one, unless it is zero or in the descriptor. A
-// replica that has not applied the change that added its leader would otherwise follow it after its failure.
-func (replica *Replica) watchUnlistedLeader(node identity.NodeID) {
-	if replica.state.Descriptor.FindReplica(node) != nil {
-		node = 0
-	}
+// watchLeader watches node in place of the previous one, unless it is zero. The descriptor may lack the
+// leader, and the failure detector may not have seen its boot yet; either would hide its failure.
+func (replica *Replica) watchLeader(node identity.NodeID) {
 	if node != 0 {
 		replica.host.Liveness.Watch(node)
 	}
-	if previous := replica.election.unlistedLeader; previous != 0 {
+	if previous := replica.election.watchedLeader; previous != 0 {
 		replica.host.Liveness.Unwatch(previous)
 	}
-	replica.election.unlistedLeader = node
+	replica.election.watchedLeader = node
 }
 
 // scaleElectionTimeout lets an election finish on slow disks and starved nodes. It waits for up to

@@ -140,7 +140,7 @@ func (replica *Replica) Close(onStopped func()) {
 	replica.releaseReads()
 	replica.cancelCampaign()
 	replica.watchPeers(replica.state.Descriptor, nil)
-	replica.watchUnlistedLeader(0)
+	replica.watchLeader(0)
 	replica.machine.GetTree().ExpediteCheckpoint()
 	replica.onStopped = onStopped
 	replica.taskCount++
