@@ -30,3 +30,26 @@ directories held 4.7 to 5.0 GiB in all; the baseline had 10 shards, and `1889fc6
 The medians differ by a factor of 2.16. The cost is about 1 ms of median latency, which is what
 [pacing the event loop](event-loop.md) adds. The host was contended during the first three rows: the
 virtual CPUs waited 41 to 79 s for it, against 2 to 3 s during the others.
+
+## Commit `6a319b3`
+
+The same method, with the generator of `0517afa` for the baseline, which lacks the newer client's transport. The
+virtual CPUs waited 13 to 26 s for the host during the baseline's runs, and under 1 s during the others.
+
+| Round | Commit | Cores | Rows/s per core | Write p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|---|---|---|
+| 1 | `878e75b` | 13.4 | 8,938 | 5.9 / 107.5 | 3.6 / 97.3 |
+| 1 | `6a319b3` | 4.6 | 25,828 | 5.2 / 15.7 | 3.2 / 7.8 |
+| 2 | `878e75b` | 13.5 | 8,871 | 3.7 / 40.7 | 2.4 / 11.8 |
+| 2 | `6a319b3` | 4.5 | 26,422 | 5.1 / 14.5 | 3.2 / 7.6 |
+| 3 | `878e75b` | 13.5 | 8,924 | 4.0 / 63.0 | 2.5 / 11.7 |
+| 3 | `6a319b3` | 4.5 | 26,531 | 5.0 / 15.6 | 3.1 / 8.4 |
+
+## The steady state at 250,000 rows/s on the way
+
+| Commit | What it added | Rows/s per core | Write / read p99, ms |
+|---|---|---|---|
+| `0517afa` | | 21,477 | 219 / 94 |
+| `62e285c` | The page cache; paced table writes | 24,307 | 111 / 36 |
+| `5c8d6a7`, with trial variants | Compressed entries, merged lazy appends, flushes before splits | 26,453 on a contended host; 28,626 | 549 / 516; 133 / 22 |
+| `178a0c0` | Spread compactions, the framed stream, a spare processor, a larger heap | 30,187 | 19.1 / 8.6 |
