@@ -170,7 +170,8 @@ func (replica *Replica) HandleMessage(message *Message) {
 		return
 	}
 	if replica.hasLeft(message.From) {
-		if message.Kind != KindMissing && message.Kind != KindErased {
+		// A corrupt replica sends only KindMissing, and keeps its tables until it learns of its removal.
+		if message.Kind != KindErased {
 			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
 		}
 		return

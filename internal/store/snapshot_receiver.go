@@ -110,6 +110,13 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 // checkSnapshot returns a reply if the snapshot must not be installed.
 func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	store.ObserveDescriptor(snapshot.state.Descriptor)
+	local := store.shardsByID[snapshot.spec.ShardID]
+	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
+	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
+	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID &&
+		local.replica.GetStatus().CommitIndex >= snapshot.state.AppliedIndex {
+		return &storepb.SnapshotReply{IsComplete: true}
+	}
 	// The other replica has yet to apply a split, or to learn of its removal.
 	if other := store.findOverlap(snapshot.state.Descriptor); other != nil {
 		if other.replica != nil {
@@ -117,7 +124,6 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		}
 		return makeRefusal("the span overlaps the replica of shard %d", other.id)
 	}
-	local := store.shardsByID[snapshot.spec.ShardID]
 	switch {
 	case store.engine.IsRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
@@ -126,9 +132,6 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case local == nil:
 	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
 		return makeRefusal("the node holds another replica of the shard")
-	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
-	case local.replica != nil && local.replica.GetStatus().CommitIndex >= snapshot.state.AppliedIndex:
-		return &storepb.SnapshotReply{IsComplete: true}
 	}
 	return nil
 }
