@@ -129,3 +129,8 @@ On 18 nodes with 375 replicas and 2,083 write calls per second each, the cost wa
 and 296 µs (285-307) at 2 ms, on a noisy host. The target of 250 is missed. A 12-node profile has 46% in
 Raft, the replicas and the loop's own work, 10% in peer sockets, 9% in log syncs, 9% in gRPC and 11% in the
 scheduler. [packets.md](packets.md) continues with the interval on saturated machines.
+
+With [merged appends](prompt-followers.md), three runs of 10 s on the same 18 nodes gave 280, 256 and 293 µs.
+They say little: the machine's load average was 58 to 88, so cycles were 3 to 6 ms apart and the read p50 was
+27 to 90 ms. Two runs with the data in memory files and cycles 1.8 ms apart gave 283 and 290 µs. The profile is
+flat. About a third of it is Raft's steps and outputs, mostly cache misses on a shard that was last touched 35 ms ago.
