@@ -110,3 +110,10 @@ and shared the disk. Peak was 150,000 to 183,000 rows/s, and the longest write w
 | | Write p99 1.0 s, from 5 to 8 s afterwards | **No** |
 | `steady` | No election in 1 minute at 167,000 rows/s; 30 minutes were not run | Yes |
 | `rolling-restart` | Longest write 68 ms and 175 ms in two runs; 153 and 108 ms undisturbed | **No** |
+
+## The promotion backlog and a new cluster's first flushes
+
+After the erasure watermark of an entry became its replica's applied timestamp, five of six full runs of `promotion` ended
+before the measurement in one shard. A new shard has applied nothing, so its first entries count as due for erasure. The log
+then rotates about 1 s and 5 s after the start, which flushed the buffers that the scenario was filling. The scenario now
+waits 11 s before it fills them; its limits and assertions are unchanged. The one run since reached the measurement.
