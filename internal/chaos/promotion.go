@@ -136,7 +136,7 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 		return run.leader
 	})
 	// A new shard's first entries count as due for erasure, so two log rotations flush every buffer.
-	harness.Sleep(selectSize(harness, 11*time.Second, 0))
+	harness.Sleep(11 * time.Second)
 	bufferBudgetBytes = int(config.NodeMemoryBytes / 4)
 	run.keyCount = 2 * bufferBudgetBytes / promotionValueBytes / run.shardCount
 	return bufferBudgetBytes
@@ -227,6 +227,8 @@ func (run *promotion) startUndecidedPurges() *errgroup.Group {
 		}
 		purges.Go(func() error {
 			_, err := run.sendWrite(write)
+			// A purge ends before the kill only if the last shard has moved to the leader, which applies it.
+			run.setHold(false)
 			return err
 		})
 	}
