@@ -50,6 +50,9 @@ erasure, by reading or by the auditor. It found three other defects.
 | One 16 MiB stream message of tiny requests was decoded and answered at once, outside every budget | A node with `--memory 256MiB` peaked at 552 to 658 MiB, and took 15 to 50 s | 4,096 requests at a time: 95 to 105 MiB, 5 to 11 s |
 | The Go client appended a response batch's unknown fields to those of all earlier batches | A test with a field of a later release | Reset for each message |
 
+It missed several defects that cost availability, among them the reuse of a table that was already unlinked. Millions of
+[simulation seeds](../docs/simulation.md#results) found those.
+
 These suspicions were wrong:
 
 | Suspicion | Why not |
@@ -81,6 +84,7 @@ The auditor itself needed four corrections:
 | The simulation's leading shard came from a `Resolve` instead of reads in the future | **Weaker.** A build that does not stamp a `Resolve` above its commit then had no leading shard: 23 of 1,000 seeds failed before, and none after. Restored with a read: 21. |
 | The simulation stopped duplicating forwarded writes, and checks every refusal | Stricter for refusals, **weaker** for duplicates of unacknowledged writes. Half of the duplicating faults now do each. |
 | `promotion` repeats an interrupted setup up to five times | The short form is stricter, because it asserts its backlog again. The full form was **weaker**: an election before the kill had failed it. Restored to one attempt; the short form reports its repetitions. |
+| `promotion` waits 11 s before its setup, and a purge that ends before the kill interrupts the setup | As strict. Limits and assertions are unchanged, and an interruption fails the full form. |
 | Store and simulation tests use random values | As strict. Zeros would no longer fill the log. |
 | Erasure searches, now that entries are compressed | As strict in `erasure`, which searches two inner parts of random values and first requires them to be found. Stricter in the simulation, which exempts no late value: with retries logged again, 2 of 1,000 seeds fail. The auditor was blind to compression, as above. |
 | The largest writes have their full size under the race detector | As strict as before the weakening. |
