@@ -178,7 +178,7 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 	keptCount := 0
 	for index, call := range calls {
 		failedRoute, isRouteFailure := call.retry.GetRoute(), routing.IsRouteFailure(call.retry.GetLastFailure())
-		isDue := call.attemptTime <= now
+		isDue, hasRecovered := call.attemptTime <= now, monitor.retryCounts[failedRoute] < 0
 		if isDue && isRouteFailure {
 			if isDue = monitor.retryCounts[failedRoute] < probeCount; isDue {
 				monitor.retryCounts[failedRoute]++
@@ -189,9 +189,9 @@ func (monitor *monitor) dispatchDelayed(arrived []*call, now time.Duration) (nex
 			isDue = route != failedRoute && (route.LeaderNodeId != 0 || route.Shard != failedRoute.GetShard())
 		}
 		if isDue || call.getEndCause(now) != nil {
-			// The failure of a call that was held back is out of date. If such calls went to followers
-			// first, none would succeed and release the others until all had had their turn.
-			if now-call.attemptTime >= sweepInterval && monitor.client.isLeaderResponsive(failedRoute, now) {
+			// The failure of a call that was held back, or that a success releases, is out of date. If such
+			// calls went to followers first, none would succeed and release the others until all had had their turn.
+			if (hasRecovered || now-call.attemptTime >= sweepInterval) && monitor.client.isLeaderResponsive(failedRoute, now) {
 				call.retry.PreferLeader()
 			}
 			call.attemptTime = now
