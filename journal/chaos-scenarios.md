@@ -115,8 +115,11 @@ and shared the disk. Peak was 150,000 to 183,000 rows/s, and the longest write w
 
 After the erasure watermark of an entry became its replica's applied timestamp, five of six full runs of `promotion` ended
 before the measurement in one shard. A new shard has applied nothing, so its first entries count as due for erasure. The log
-then rotates about 1 s and 5 s after the start, which flushed the buffers that the scenario was filling. The scenario now
-waits 11 s before it fills them, in its short form too; its limits and assertions are unchanged. The one full run since reached the measurement.
+then rotates about 1 s and 5 s after the start, which flushed the buffers that the scenario was filling. An 11 s wait in
+the scenario hid that, and the figures at `bace1e4` were measured with it. The wait is removed, and the defect remains.
+
+Scheduling those entries by the age of their segment stopped both rotations. But 2 of 4,000 simulation seeds (583 and 2161) then
+did not report a purge as erased, so that fix is not used.
 
 One short run waited two minutes for its undecided purges. Its disks had stalled and leaderships had moved, probably the last
 shard's to the one node that applies. A purge that ends before the kill now counts as an interrupted setup.

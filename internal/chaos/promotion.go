@@ -135,8 +135,6 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 		}
 		return run.leader
 	})
-	// A new shard's first entries count as due for erasure, so two log rotations flush every buffer.
-	harness.Sleep(11 * time.Second)
 	bufferBudgetBytes = int(config.NodeMemoryBytes / 4)
 	run.keyCount = 2 * bufferBudgetBytes / promotionValueBytes / run.shardCount
 	return bufferBudgetBytes
