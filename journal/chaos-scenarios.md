@@ -116,10 +116,19 @@ and shared the disk. Peak was 150,000 to 183,000 rows/s, and the longest write w
 After the erasure watermark of an entry became its replica's applied timestamp, five of six full runs of `promotion` ended
 before the measurement in one shard. A new shard has applied nothing, so its first entries count as due for erasure. The log
 then rotates about 1 s and 5 s after the start, which flushed the buffers that the scenario was filling. An 11 s wait in
-the scenario hid that, and the figures at `bace1e4` were measured with it. The wait is removed, and the defect remains.
+the scenario hid that, and the figures at `bace1e4` were measured with it. Without the wait, the short forms of `promotion` and
+`corrupt-table` failed now and then: the rotation at 5 s truncated the log while the corrupt node was down, so a snapshot replaced its tables unread.
 
 Scheduling those entries by the age of their segment stopped both rotations. But 2 of 4,000 simulation seeds (583 and 2161) then
 did not report a purge as erased, so that fix is not used.
+
+| Change | Short `promotion` on a busy machine |
+|---|---|
+| A new shard's leader commits a timestamp from its clock before any value, and followers use that as the watermark even if they have not applied it | No rotation, but 2 of 15 runs failed |
+| The leader also proposes the first GC threshold at once, and every replica publishes it when it applies it, not up to two sweeps later | 48 of 48 passed, none with a repeated setup; so did `corrupt-table` |
+
+The first attempt at the first change asked for the timestamp when the leadership began. The recovery election's own entry was not yet
+recorded then, so an old shard that recovered never became ready (seeds 168 and 198). The request now follows the apply.
 
 One short run waited two minutes for its undecided purges. Its disks had stalled and leaderships had moved, probably the last
 shard's to the one node that applies. A purge that ends before the kill now counts as an interrupted setup.

@@ -13,7 +13,7 @@ Listing every way in which bytes reach a disk gave five paths, of which the audi
 |---|---|
 | A retry of an applied write | The leader looks up the result table, and answers without logging |
 | A retry of a write that is logged but not applied: on the same leader, on a new one, or behind a split | The retry waits for that apply. A new leader holds all writes until it has applied an entry of its term. |
-| A retry on a deposed leader, which has never seen the write | It cannot be recognized. The log records the replica's applied timestamp as the entry's watermark, not the entry's own: whatever the replica has not applied commits later than that. |
+| A retry on a deposed leader, which has never seen the write | It cannot be recognized. The log records the replica's applied timestamp as the entry's watermark, not the entry's own: whatever the replica has not applied commits later than that. A new shard first commits an empty entry, so that it has such a timestamp. |
 | A delayed `Prepare`; participants keep no results | It carries the home shard's pending timestamp, which is its watermark and holds the GC threshold. A leader refuses one below the threshold, and the write aborts. |
 | A delayed first chunk of a snapshot | The first chunk has no rows, so the receiver lowers its watermark while the sender still holds them |
 

@@ -194,6 +194,10 @@ func (replica *Replica) finishApply(job *applyJob) {
 		return
 	}
 	replica.resumeTransfer()
+	// A shard has no erasure watermark until it has published a GC threshold.
+	if replica.checkpoint.published.GCThreshold == 0 && replica.state.GCThreshold != 0 {
+		replica.RequestCheckpoint()
+	}
 	replica.startCheckpoint()
 	replica.requestApplyIfUrgent()
 }
@@ -201,7 +205,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 // reportLeaderState tells the listener about a new leadership and about unfinished work.
 func (replica *Replica) reportLeaderState() {
 	leadership, state := replica.leadership, replica.state
-	if leadership == nil || state.AppliedTerm != leadership.term {
+	if leadership == nil || state.AppliedTerm != leadership.term || replica.requestAnchor() {
 		return
 	}
 	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0

@@ -47,13 +47,6 @@ func (replica *Replica) startConfirmation() {
 	if len(confirmation.arrived) == 0 || !leadership.isReady {
 		return
 	}
-	// A shard that has never applied a timestamp has none to read at.
-	if replica.state.HighestTimestamp == 0 {
-		if leadership.requestedTimestamp == 0 {
-			replica.requestTimestamp(replica.highestLogTimestamp + 1)
-		}
-		return
-	}
 	for _, read := range confirmation.arrived {
 		read.index = replica.hardState.Commit
 	}

@@ -31,7 +31,7 @@ const (
 type leadership struct {
 	term      uint64
 	followers []*follower
-	// isReady is true once an entry of this term is applied.
+	// isReady is true once an entry of this term, and a timestamp from a clock, are applied.
 	isReady bool
 	// hadUnfinishedWork is whether the last state given to OnLeaderState had any.
 	hadUnfinishedWork bool

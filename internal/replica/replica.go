@@ -50,6 +50,7 @@ type Replica struct {
 	descriptorChangeIndexes []uint64
 	// loggedRejoins has the rejoins of the checkpoint and of every entry that the log has held since.
 	loggedRejoins shard.Rejoins
+	anchor        anchorEntry
 	// earlyDescriptor has the replicas of Raft's configuration while that is one step ahead of state.
 	earlyDescriptor *pb.ShardDescriptor
 
@@ -188,10 +189,8 @@ func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, e
 			indexes = append(indexes, entry.GetIndex())
 		}
 		replica.descriptorChangeIndexes = indexes
-		if header.FirstTimestamp != 0 {
-			lowestTimestamp = min(lowestTimestamp, header.FirstTimestamp, shard.GetEntryWatermark(entry, replica.state.HighestTimestamp))
-			replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
-		}
+		lowestTimestamp = min(lowestTimestamp, replica.recordWatermark(entry, header))
+		replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
 	}
 	return lowestTimestamp, nil
 }

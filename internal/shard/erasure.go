@@ -14,18 +14,18 @@ const (
 	preparePendingTimestampField = 5
 )
 
-// GetEntryWatermark returns a timestamp at which no value in entry is deleted or overwritten, for a
-// replica that logs entry after it has applied appliedTimestamp. It is MaxTimestamp without values.
+// GetEntryWatermark returns a timestamp at which no value in entry is deleted or overwritten, given
+// the committedTimestamp of an earlier entry of the same log. It is MaxTimestamp without values.
 //
 // The entry's own timestamp does not qualify. A deposed leader logs a write that its successor may
-// have committed and purged long ago, though only after everything that the replica has applied.
+// have committed and purged long ago, though only after everything that both have committed.
 // A Prepare may be a delayed duplicate, but its write commits above the pending timestamp.
-func GetEntryWatermark(entry *raftpb.Entry, appliedTimestamp hlc.Timestamp) hlc.Timestamp {
+func GetEntryWatermark(entry *raftpb.Entry, committedTimestamp hlc.Timestamp) hlc.Timestamp {
 	_, body, _ := openEntry(entry) // Apply reports a malformed entry.
 	summary := body.getValueSummary()
 	watermark := summary.lowestPending
 	if summary.hasWrite {
-		watermark = min(watermark, appliedTimestamp)
+		watermark = min(watermark, committedTimestamp)
 	}
 	return max(watermark, 1) // The log takes zero for none.
 }

@@ -74,9 +74,13 @@ func (store *Store) advanceErasure(local *localShard, physicalTime hlc.Timestamp
 // proposeMaintenance makes a leader advance its shard's GC threshold and cluster version.
 func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Timestamp, now time.Duration) {
 	leader, state := local.replica, local.replica.GetState()
-	ignoreResult := func(shard.Result) {}
+	retryFailure := func(result shard.Result) {
+		if result.Error != nil {
+			local.nextGCTime = 0
+		}
+	}
 	if version := store.maintenance.clusterVersion; state.ClusterVersion < version {
-		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, ignoreResult)
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, retryFailure)
 	}
 	interval := store.getGCInterval()
 	threshold := physicalTime.Add(-store.options.History)
@@ -85,7 +89,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	}
 	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold {
 		local.nextGCTime = now + min(interval, time.Minute)/2
-		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, ignoreResult)
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, retryFailure)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -147,4 +148,15 @@ func TestUnfinishedCrossShardWritesAreBounded(t *testing.T) {
 	require.Equal(t, 1100-1024, refusedCount)
 	cluster.put("first", "newer")
 	require.Empty(t, cluster.get("a"))
+}
+
+func TestNewShardKeepsItsFirstWriteInTheLog(t *testing.T) {
+	startTimestamp := hlc.FromTime(simenv.NewWorld(1).GetWallTime())
+	cluster := startTestCluster(t, 5)
+	cluster.world.RunFor(6 * time.Second)
+	for _, node := range cluster.nodes {
+		lowestTimestamp := node.store.log.GetLowestTimestamp()
+		require.GreaterOrEqual(t, lowestTimestamp, startTimestamp, "node %d", node.id)
+		require.Less(t, lowestTimestamp, startTimestamp.Add(time.Second), "node %d", node.id)
+	}
 }

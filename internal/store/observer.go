@@ -39,6 +39,9 @@ func (store listener) OnRouteChanged(changed *replica.Replica) {
 }
 
 func (store listener) OnLeaderState(leader *replica.Replica) {
+	if leader.GetState().GCThreshold == 0 { // Its replicas publish the first threshold before they have much to flush.
+		store.proposeMaintenance(store.shardsByID[leader.GetShardID()], store.options.Clock.GetPhysicalTime(), store.options.Loop.GetMonotonicTime())
+	}
 	for _, observer := range store.observers {
 		if observer.OnLeaderState != nil && leader.IsLeader() {
 			observer.OnLeaderState(leader.GetShardID(), leader.GetState())

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// An entry's erasure watermark is a timestamp that was committed before it. A new shard has none, or
+// only that of its recovery election, which is not from a clock and would make the entry overdue at
+// once. Its leader therefore commits an empty entry, the anchor, before it logs any value.
+
+// anchorEntry is the first timestamped entry that a replica has logged since it was opened, or since
+// its shard's last recovery election. It is zero if there is none.
+type anchorEntry struct {
+	index     uint64
+	timestamp hlc.Timestamp
+}
+
+// requestAnchor reports whether a leader's shard lacks an applied timestamp from a clock, and
+// if so makes the leader log one.
+func (replica *Replica) requestAnchor() bool {
+	isNeeded := replica.state.HighestTimestamp <= replica.state.Rejoins.GetTimestamp(0)
+	if isNeeded {
+		replica.requestTimestamp(replica.highestLogTimestamp + 1)
+	}
+	return isNeeded
+}
+
+// recordWatermark returns the erasure watermark of an entry that replaces the log's suffix.
+func (replica *Replica) recordWatermark(entry *raftpb.Entry, header shard.EntryHeader) hlc.Timestamp {
+	anchor := &replica.anchor
+	isRecovery := header.HasRejoin && header.CommandCount == 1 && header.LastTimestamp == replica.loggedRejoins.GetTimestamp(0)
+	if isRecovery || entry.GetIndex() <= anchor.index {
+		*anchor = anchorEntry{}
+	}
+	if isRecovery || header.FirstTimestamp == 0 {
+		return hlc.MaxTimestamp
+	}
+	// A follower may log a value before it has applied the anchor.
+	committedTimestamp := replica.state.HighestTimestamp
+	if anchor.index == 0 {
+		*anchor = anchorEntry{entry.GetIndex(), header.FirstTimestamp}
+	} else if anchor.index <= replica.hardState.Commit {
+		committedTimestamp = max(committedTimestamp, anchor.timestamp)
+	}
+	return min(header.FirstTimestamp, shard.GetEntryWatermark(entry, committedTimestamp))
+}
