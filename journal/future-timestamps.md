@@ -26,3 +26,30 @@ know no other nodes. Both now make the poll inconclusive, and the error `UNAVAIL
 
 The simulation had used the ratchet to put one shard ahead of all clocks. It now tells the shard's nodes that the
 timestamp was issued, and reads at it. Proposing a `Resolve` instead [hid a bug](audit.md#changed-fault-tests).
+
+## Two more refusals, in 3.3 million seeds
+
+Logging each vote and each poll reply showed two unrelated causes.
+
+**Seed 5,196,823: the cutoff came from an entry that was lost.** Four voters reported an uncommitted entry 1.3 s ahead of the
+clocks. All five restarted before it was durable, and the announcement is kept only in memory.
+
+| Option | Verdict |
+|---|---|
+| Return only committed timestamps | Every cutoff would need a leader. |
+| Make the announcement durable on a majority | Exact, but each purge would wait for a second sync, and a cutoff would fail on full or stalled disks. |
+| Accept any cutoff that the client marks as a default | The ratchet returns, for whoever sets the mark. |
+| **Wait for the commit only if the cutoff is ahead of the clocks** | Chosen. The cutoff is fixed and announced first, so the wait does not move it. It ends early if the clocks catch up. |
+
+"Ahead" is measured from the peers' median, with half the offset as a margin, and the limit of a slow clock now starts from that
+median too. Otherwise a node at one end of the permitted skew would return what a node at the other end refuses. One case remains:
+most clocks step back just after an outage has lost the entry. The cutoff then is in the future by every record that exists.
+
+**Seed 12,003,361: the poll counted nodes, not quorums.** Node 5 had been cut off while node 6 joined and became a voter. Nodes 1, 2
+and 6 committed the timestamp. Node 5 polled nodes 1 to 5, saw two failures, and concluded that no majority could be missing. A
+destroyed node, or one that had lost its manifest, would have broken the count in the same way. Each reply now lists the generations
+of the node's verified replicas, and a refusal is final only with a quorum of every cached descriptor, which is the rule of
+`GetTimestamp`. A stale cache can then only cause `UNAVAILABLE`. Three dead nodes of a large cluster no longer do, unless they share a shard.
+
+**Found by reading:** a leader logs an empty entry only for a timestamp above the highest that its log has ever held. If that entry
+had been overwritten, a read at its timestamp on an idle shard timed out until the next write.

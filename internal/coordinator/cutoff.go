@@ -21,8 +21,14 @@ func (job *job) findCutoff(spans []*pb.Span, done func(hlc.Timestamp, *pb.Error)
 	job.coordinator.stats.CutoffCount++
 	// isLeader has an element for each node that holds one of the shards.
 	isLeader := map[identity.NodeID]bool{}
+	// highestKey is in the shard that reported highestReported.
+	var highestKey []byte
+	var highestReported uint64
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		poll := &quorumPoll{job: job, key: key, startTime: job.getTime(), done: func(response *coordinatorpb.ShardResponse) {
+			if response.Timestamp > highestReported {
+				highestKey, highestReported = key, response.Timestamp
+			}
 			route := job.getRoutes().Find(key)
 			for _, replica := range route.GetShard().GetReplicas() {
 				node := replica.GetNode()
@@ -39,8 +45,34 @@ func (job *job) findCutoff(spans []*pb.Span, done func(hlc.Timestamp, *pb.Error)
 			return
 		}
 		cutoff := max(highest, hlc.MinValidTimestamp)
-		job.coordinator.announce(cutoff, isLeader, func() { done(cutoff, nil) })
+		job.coordinator.announce(cutoff, isLeader, func() {
+			job.waitUntilAllowed(highestKey, cutoff, func(failure *pb.Error) { done(cutoff, failure) })
+		})
 	})
+}
+
+// waitUntilAllowed calls done with nil once no node can refuse cutoff as being in the future. The
+// entry that has it may be uncommitted, and a restart may lose it. A cutoff ahead of the clocks
+// therefore waits until key's shard commits it, or the clocks reach it.
+func (job *job) waitUntilAllowed(key []byte, cutoff hlc.Timestamp, done func(*pb.Error)) {
+	options := &job.coordinator.options
+	delay := options.Store.GetTimeUntilAllowed(cutoff)
+	if delay == 0 {
+		done(nil)
+		return
+	}
+	waitJob := *job
+	timer := options.Loop.Schedule(delay, func() {
+		waitJob.isCancelled = true
+		done(nil)
+	})
+	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{WaitForCommit: uint64(cutoff)}
+	}
+	waitJob.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
+		timer.Cancel()
+		done(response.Error)
+	}).start()
 }
 
 // announce raises the clocks of the nodes in isLeader above cutoff, so that a shard whose clock is

@@ -3,6 +3,7 @@ package coordinator
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -55,6 +56,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		})
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)
+	case request.WaitForCommit != 0:
+		store.WaitForCommit(handler.shardID, hlc.Timestamp(request.WaitForCommit), func(failure *pb.Error) {
+			handler.finish(&coordinatorpb.ShardResponse{Error: failure})
+		})
 	default:
 		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d does not know the operation of a shard request", coordinator.options.NodeID)})

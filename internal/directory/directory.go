@@ -271,10 +271,10 @@ func (directory *Directory) getRoutingCache(shardID identity.ShardID) *routing.C
 	return directory.options.Routes
 }
 
-// listExpectedNodes returns the nodes that should run, and whether the service has confirmed the list.
-func (directory *Directory) listExpectedNodes() (nodes []identity.NodeID, isComplete bool) {
+// listExpectedNodes returns the nodes that should run.
+func (directory *Directory) listExpectedNodes() []identity.NodeID {
 	isRemoved := func(node identity.NodeID) bool { return IsRemoved(directory.GetNode(node)) }
-	return slices.DeleteFunc(slices.Clone(directory.catalog.nodeIDs), isRemoved), directory.reporter.isSynced
+	return slices.DeleteFunc(slices.Clone(directory.catalog.nodeIDs), isRemoved)
 }
 
 // applyClusterState acts on the cluster version and on this node's own record.

@@ -41,13 +41,17 @@ func (clock *Clock) SetReference(median Timestamp) {
 // HasReference reports whether SetReference was called. Until then a wrong wall time goes unnoticed.
 func (clock *Clock) HasReference() bool { return clock.referenceOrigin != 0 }
 
+// GetReferenceTime returns the peers' median wall time, or the local one until that is known.
+func (clock *Clock) GetReferenceTime() Timestamp {
+	if !clock.HasReference() {
+		return FromTime(clock.source.GetWallTime())
+	}
+	return clock.referenceOrigin.Add(clock.source.GetMonotonicTime())
+}
+
 // GetPhysicalTime returns the local wall time, or the reference if the two disagree.
 func (clock *Clock) GetPhysicalTime() Timestamp {
-	wall := FromTime(clock.source.GetWallTime())
-	if clock.referenceOrigin == 0 {
-		return wall
-	}
-	reference := clock.referenceOrigin.Add(clock.source.GetMonotonicTime())
+	wall, reference := FromTime(clock.source.GetWallTime()), clock.GetReferenceTime()
 	if wall > reference.Add(clock.maxOffset) || wall < reference.Add(-clock.maxOffset) {
 		return reference
 	}

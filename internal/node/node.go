@@ -115,7 +115,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
-		OnFailure: config.OnFailure,
+		Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes, OnFailure: config.OnFailure,
 		HasPeers: func() (bool, error) {
 			return directory.HasPeers(config.FS, config.DataDirectory, config.Identity.NodeID, config.Seed)
 		},

@@ -193,6 +193,10 @@ func (replica *Replica) tickReads(now time.Duration) {
 func (replica *Replica) requestTimestamp(timestamp hlc.Timestamp) {
 	replica.reads.requestedTimestamp = max(replica.reads.requestedTimestamp, timestamp)
 	if leadership := replica.leadership; leadership != nil {
+		// highestLogTimestamp may be that of an entry which an earlier leader has overwritten.
+		if timestamp > replica.state.HighestTimestamp && replica.state.AppliedIndex == replica.getLastIndex() {
+			timestamp = max(timestamp, replica.highestLogTimestamp+1)
+		}
 		leadership.requestedTimestamp = max(leadership.requestedTimestamp, timestamp)
 		replica.markChanged()
 	} else if replica.leaderID != 0 {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,9 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func (scenario *scenario) tryGet(keyIndex int, timestamp hlc.Timestamp) *pb.Error {
@@ -52,5 +55,120 @@ func TestReturnedTimestampIsUsableOnEveryShard(t *testing.T) {
 		require.Nil(scenario.t, scenario.tryGet(1, returned))
 		scenario.putKey(9, 10)
 		scenario.purgeAll() // Its home shard is behind its cutoff.
+	})
+}
+
+// sendOnce makes one attempt of request on target.
+func (scenario *scenario) sendOnce(target *machine, request *pb.Request) (response *pb.Response) {
+	_ = scenario.waitForCall(func(done func(*pb.Error)) {
+		scenario.client.sendAttempt(target, request, func(result *pb.Response) {
+			response = result
+			done(nil)
+		})
+	})
+	return response
+}
+
+func newCutoffRequest() *pb.Request {
+	return &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey(makeKey(1)))}}}
+}
+
+// logOnLeaderAlone makes the leader of firstShard log an entry that leads the clocks by lead, and
+// that no follower receives.
+func (scenario *scenario) logOnLeaderAlone(lead time.Duration) (leader *machine, timestamp hlc.Timestamp) {
+	scenario.putKey(1, 1)
+	scenario.runFor(time.Second)
+	leader, timestamp = scenario.listVoters()[0], hlc.FromTime(scenario.world.GetWallTime().Add(lead))
+	scenario.dropShardMessages(firstShard)
+	scenario.advanceShard(makeKey(1), timestamp)
+	scenario.runFor(50 * time.Millisecond)
+	return leader, timestamp
+}
+
+func TestCutoffAheadOfTheClocksSurvivesTheLossOfItsEntry(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		leader, ahead := scenario.logOnLeaderAlone(time.Minute)
+		cutoff := hlc.Timestamp(scenario.sendOnce(leader, newCutoffRequest()).GetTimestamp.GetTimestamp())
+		scenario.isolateMachines(leader)
+		scenario.world.SetFilter(nil)
+		for _, follower := range scenario.machines {
+			if follower != leader {
+				follower.kill(time.Millisecond)
+			}
+		}
+		leader.kill(forever)
+		scenario.runFor(3 * time.Second)
+		if cutoff != 0 {
+			require.Equal(scenario.t, ahead, cutoff)
+			require.Nil(scenario.t, scenario.tryGet(1, cutoff))
+		}
+
+		// With a leader, such a cutoff is returned.
+		scenario.advanceShard(makeKey(1), ahead)
+		scenario.runFor(100 * time.Millisecond)
+		scenario.purgeAll()
+		require.Greater(scenario.t, hlc.Timestamp(scenario.history.highestTimestamp), ahead)
+	})
+}
+
+func TestCutoffWithinTheClockOffsetNeedsNoCommit(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		leader, ahead := scenario.logOnLeaderAlone(maxClockOffset)
+		require.Equal(scenario.t, uint64(ahead), scenario.sendOnce(leader, newCutoffRequest()).GetTimestamp.GetTimestamp())
+	})
+}
+
+func TestLeaderReachesTheTimestampOfItsOverwrittenEntry(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		leader, ahead := scenario.logOnLeaderAlone(time.Minute)
+		scenario.isolateMachines(leader)
+		scenario.runFor(3 * time.Second) // The reads at that timestamp expire.
+		scenario.world.SetFilter(nil)
+		scenario.runFor(3 * time.Second)
+		scenario.world.Heal()
+		scenario.runFor(2 * time.Second)
+		successor := scenario.listVoters()[0]
+		require.NotSame(scenario.t, leader, successor)
+		successor.process.Post(func() { require.Nil(scenario.t, successor.node.Store.TransferLeader(firstShard, leader.id)) })
+		scenario.runFor(100 * time.Millisecond)
+		require.Same(scenario.t, leader, scenario.listVoters()[0])
+		require.Nil(scenario.t, scenario.tryGet(1, ahead))
+	})
+}
+
+func TestNodeThatMissedAMoveDoesNotRefuseAReturnedTimestamp(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		voters, sixth := scenario.listVoters(), scenario.machines[founderCount]
+		removed, stale := voters[1], voters[2]
+		scenario.isolateMachines(stale)
+		scenario.startMove()
+		isMoved := func() bool { return scenario.findShard(firstShard).descriptor.FindReplica(removed.id) == nil }
+		scenario.runUntil(isMoved, time.Minute)
+		require.True(scenario.t, isMoved())
+		scenario.runFor(time.Second)
+
+		// Only holders commit the timestamp. Of those, stale polls two, and both are unreachable.
+		holders := []*machine{voters[0], voters[3], sixth}
+		stale.node.Store.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
+		scenario.isolateMachines(holders...)
+		scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+			return to != stale.id || channel != transport.ChannelReplica
+		})
+		scenario.runFor(2 * time.Second)
+		leader, ahead := scenario.listVoters()[0], hlc.FromTime(scenario.world.GetWallTime().Add(time.Minute))
+		require.True(scenario.t, slices.Contains(holders, leader))
+		leader.process.Post(func() { leader.node.Store.ObserveIssuedTimestamp(ahead) })
+		get := &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(ahead)}}
+		require.Nil(scenario.t, scenario.sendOnce(leader, get).Error)
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, scenario.sendOnce(stale, get).Error.GetCode())
+	})
+}
+
+func TestFutureTimestampIsRefusedWhileTwoNodesAreDown(t *testing.T) {
+	runScenario(t, func(parameters *parameters) { parameters.shardCount = 3 }, func(scenario *scenario) {
+		scenario.isolateMachines(scenario.machines[:2]...)
+		scenario.runFor(2 * time.Second)
+		get := &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(hlc.FromTime(scenario.world.GetWallTime().Add(time.Hour)))}}
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, scenario.sendOnce(scenario.machines[2], get).Error.GetCode())
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 )
 
@@ -83,7 +84,9 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	var opened *Store
 	monitor := liveness.New(liveness.Options{NodeID: node.id, Loop: process, Transport: network, Clock: clock,
 		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
+	routes := routing.NewCache()
 	opened, err := Open(Options{
+		Routes: routes,
 		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
 		History: 10 * time.Second, ErasureDeadline: 30 * time.Second,
 		Loop: process, Executor: process, FS: node.fileSystem, Clock: clock, Transport: network, Liveness: monitor,
@@ -92,6 +95,10 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 		OnFailure: func(err error) { cluster.t.Fatalf("node %d failed: %v", node.id, err) },
 		HasPeers:  func() (bool, error) { return !node.isAlone, nil },
 	})
+	if err == nil {
+		opened.Subscribe(Observer{OnRoute: func(route *pb.Route) { routes.Update(route) }})
+		opened.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
+	}
 	node.process, node.liveness, node.store = process, monitor, opened
 	return err
 }

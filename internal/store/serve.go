@@ -53,7 +53,7 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 	switch {
 	case failure != nil:
 	case !store.isTimestampAllowed(target, timestamp):
-		store.awaitTimestamp(parameter, timestamp, func(failure *pb.Error) {
+		store.awaitTimestamp(id, parameter, timestamp, func(failure *pb.Error) {
 			switch {
 			case failure != nil:
 				respond(&pb.Response{Error: failure})
@@ -131,7 +131,7 @@ func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, rea
 		return
 	}
 	if !store.isTimestampAllowed(target, readTimestamp) {
-		store.awaitTimestamp("read_timestamp", readTimestamp, func(failure *pb.Error) {
+		store.awaitTimestamp(id, "read_timestamp", readTimestamp, func(failure *pb.Error) {
 			if failure != nil {
 				done(nil, failure)
 			} else {
@@ -147,6 +147,17 @@ func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, rea
 			done(target.GetMachine(), nil)
 		}
 	})
+}
+
+// WaitForCommit calls done with nil once the local replica has applied timestamp or a higher one.
+// Some replica must have logged timestamp. If that entry was lost, the leader logs another.
+func (store *Store) WaitForCommit(id identity.ShardID, timestamp hlc.Timestamp, done func(*pb.Error)) {
+	store.ObserveIssuedTimestamp(timestamp)
+	if target, failure := store.findReplica(id); failure != nil {
+		done(failure)
+	} else {
+		target.WaitUntilReadable(nil, timestamp, done)
+	}
 }
 
 // GetHighestTimestamp is one voter's answer to GetTimestamp.

@@ -24,6 +24,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -56,6 +57,8 @@ type Options struct {
 	Witness   raftlog.Witness
 	Random    *rand.Rand
 	Logger    *slog.Logger
+	// Routes holds the data shards, and DirectoryRoutes the directory shard. The store only reads them.
+	Routes, DirectoryRoutes *routing.Cache
 	// OnFailure reports an error after which the node must stop, such as a failed fsync.
 	OnFailure func(error)
 	// HasPeers reports whether the cluster has another node. Without one, Open discards no table.

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -16,14 +19,13 @@ import (
 // maximum offset, or else be one that the cluster has issued on any shard. Callers therefore cannot
 // move the cluster further than that offset ahead, and can use whatever it has returned to them.
 // A node learns what other nodes have issued only when a request needs it, by a poll of all nodes.
+// It refuses a timestamp for good only if that poll has reached a quorum of every shard.
 
 const (
 	timestampPollTimeout = 500 * time.Millisecond
 	// timestampPollInterval limits the polls that invalid timestamps cause.
 	timestampPollInterval = 100 * time.Millisecond
 	maxTimestampWaiters   = 4096
-	// majorityCount is the size of a majority of a shard's five voters.
-	majorityCount = 3
 )
 
 var highestTimestampMethod = rpc.NewMethod[storepb.HighestTimestamp, storepb.HighestTimestamp](129)
@@ -31,7 +33,7 @@ var highestTimestampMethod = rpc.NewMethod[storepb.HighestTimestamp, storepb.Hig
 type timestampState struct {
 	// highestIssued is a lower bound of the highest timestamp that the cluster has issued.
 	highestIssued hlc.Timestamp
-	listNodes     func() (nodes []identity.NodeID, isComplete bool)
+	listNodes     func() []identity.NodeID
 	// waiters need a poll that starts after their arrival.
 	waiters []timestampWaiter
 	// isPolling is set from the start of a poll until the next one may start.
@@ -39,13 +41,14 @@ type timestampState struct {
 }
 
 type timestampWaiter struct {
-	parameter string
-	timestamp hlc.Timestamp
-	done      func(*pb.Error)
+	isDirectory bool
+	parameter   string
+	timestamp   hlc.Timestamp
+	done        func(*pb.Error)
 }
 
 // SetNodeLister gives the store a function that returns the nodes that are expected to run.
-func (store *Store) SetNodeLister(listNodes func() (nodes []identity.NodeID, isComplete bool)) {
+func (store *Store) SetNodeLister(listNodes func() []identity.NodeID) {
 	store.timestamps.listNodes = listNodes
 }
 
@@ -57,9 +60,16 @@ func (store *Store) ObserveIssuedTimestamp(timestamp hlc.Timestamp) {
 // getTimestampLimit returns the highest timestamp that is allowed on every local shard.
 func (store *Store) getTimestampLimit() hlc.Timestamp {
 	if clock := store.options.Clock; clock.HasReference() {
-		return max(store.timestamps.highestIssued, clock.GetPhysicalTime().Add(clock.GetMaxOffset()))
+		return max(store.timestamps.highestIssued, max(clock.GetPhysicalTime(), clock.GetReferenceTime()).Add(clock.GetMaxOffset()))
 	}
 	return store.timestamps.highestIssued
+}
+
+// GetTimeUntilAllowed returns how long it takes until every node allows timestamp by its clock
+// alone. That assumes that the nodes' reference times differ by at most half the maximum offset.
+func (store *Store) GetTimeUntilAllowed(timestamp hlc.Timestamp) time.Duration {
+	clock := store.options.Clock
+	return time.Duration(timestamp - min(timestamp, clock.GetReferenceTime().Add(clock.GetMaxOffset()/2)))
 }
 
 func (store *Store) isTimestampAllowed(target *replica.Replica, timestamp hlc.Timestamp) bool {
@@ -67,7 +77,7 @@ func (store *Store) isTimestampAllowed(target *replica.Replica, timestamp hlc.Ti
 }
 
 // awaitTimestamp calls done with nil once timestamp is allowed, or with the reason why it is not.
-func (store *Store) awaitTimestamp(parameter string, timestamp hlc.Timestamp, done func(*pb.Error)) {
+func (store *Store) awaitTimestamp(id identity.ShardID, parameter string, timestamp hlc.Timestamp, done func(*pb.Error)) {
 	state, node := &store.timestamps, store.options.NodeID
 	switch {
 	case !store.options.Clock.HasReference():
@@ -75,7 +85,7 @@ func (store *Store) awaitTimestamp(parameter string, timestamp hlc.Timestamp, do
 	case len(state.waiters) >= maxTimestampWaiters:
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is checking %d timestamps that are ahead of its clock", node, maxTimestampWaiters))
 	default:
-		state.waiters = append(state.waiters, timestampWaiter{parameter, timestamp, done})
+		state.waiters = append(state.waiters, timestampWaiter{id == identity.DirectoryShardID, parameter, timestamp, done})
 		store.pollTimestamps()
 	}
 }
@@ -86,20 +96,13 @@ func (store *Store) pollTimestamps() {
 	if state.isPolling || len(state.waiters) == 0 {
 		return
 	}
-	waiters, nodes := state.waiters, []identity.NodeID{store.options.NodeID}
+	waiters := state.waiters
 	state.waiters, state.isPolling = nil, true
-	isListComplete := true
-	if state.listNodes != nil {
-		var listed []identity.NodeID
-		listed, isListComplete = state.listNodes()
-		nodes = slices.Compact(slices.Sorted(slices.Values(append(nodes, listed...))))
-	}
-	replyCount, failureCount := 0, 0
+	nodes := slices.Compact(slices.Sorted(slices.Values(append(state.listNodes(), store.options.NodeID))))
+	replies := make(pollReplies, len(nodes))
 	for _, node := range nodes {
-		highestTimestampMethod.Call(store.options.Endpoint, node, &storepb.HighestTimestamp{}, timestampPollTimeout, func(reply *storepb.HighestTimestamp, err error) {
-			if replyCount++; err != nil || reply.IsIncomplete {
-				failureCount++
-			}
+		highestTimestampMethod.Call(store.options.Endpoint, node, &storepb.HighestTimestamp{}, timestampPollTimeout, func(reply *storepb.HighestTimestamp, _ error) {
+			replies[node] = reply
 			store.ObserveIssuedTimestamp(hlc.Timestamp(reply.GetTimestamp()))
 			limit := store.getTimestampLimit()
 			waiters = slices.DeleteFunc(waiters, func(waiter timestampWaiter) bool {
@@ -108,17 +111,38 @@ func (store *Store) pollTimestamps() {
 				}
 				return waiter.timestamp <= limit
 			})
-			if replyCount == len(nodes) {
-				// A majority of some shard holds every committed timestamp.
-				store.finishTimestampPoll(waiters, isListComplete && failureCount < min(majorityCount, len(nodes)/2+1))
+			if len(replies) == len(nodes) {
+				store.finishTimestampPoll(waiters, replies)
 			}
 		})
 	}
 }
 
+// pollReplies holds the reply of each node, or nil if its call failed.
+type pollReplies map[identity.NodeID]*storepb.HighestTimestamp
+
+// hasEveryQuorum reports whether a quorum of each shard in routes has replied, under the rules of
+// GetTimestamp. The replies then cover every timestamp that those shards had committed before the
+// poll. A stale route or node list can only make the result false.
+func (replies pollReplies) hasEveryQuorum(routes *routing.Cache) bool {
+	return !slices.ContainsFunc(routes.GetSegments(keyspan.Span{}), func(segment routing.Segment) bool {
+		descriptor := segment.Route.GetShard()
+		return descriptor == nil || !descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+			shards := replies[id.GetNode()].GetShards()
+			index, isFound := slices.BinarySearchFunc(shards, descriptor.Id, func(shard *storepb.ShardGeneration, id uint64) int { return cmp.Compare(shard.ShardId, id) })
+			return isFound && shards[index].Generation == descriptor.Generation
+		})
+	})
+}
+
 // finishTimestampPoll refuses the waiters whose timestamps no node has confirmed.
-func (store *Store) finishTimestampPoll(waiters []timestampWaiter, isConclusive bool) {
+func (store *Store) finishTimestampPoll(waiters []timestampWaiter, replies pollReplies) {
+	coversData := len(waiters) > 0 && replies.hasEveryQuorum(store.options.Routes)
 	for _, waiter := range waiters {
+		isConclusive := coversData
+		if waiter.isDirectory {
+			isConclusive = replies.hasEveryQuorum(store.options.DirectoryRoutes)
+		}
 		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"%s %d is in the future: the limit is %d, the current time plus the maximum clock offset of %s, or the cluster's highest timestamp",
 			waiter.parameter, waiter.timestamp, store.getTimestampLimit(), store.options.Clock.GetMaxOffset())
@@ -134,14 +158,15 @@ func (store *Store) finishTimestampPoll(waiters []timestampWaiter, isConclusive 
 }
 
 func (store *Store) handleTimestampPoll(_ identity.NodeID, _ *storepb.HighestTimestamp, respond func(*storepb.HighestTimestamp)) {
-	isIncomplete := false
-	for local := range store.listShards() {
-		if local.replica == nil {
-			isIncomplete = true
-			continue
-		}
+	reply := &storepb.HighestTimestamp{}
+	for local := range store.listReplicas() {
 		store.ObserveIssuedTimestamp(local.replica.GetHighestLogTimestamp())
-		isIncomplete = isIncomplete || !local.replica.GetStatus().IsVerified && local.replica.GetState().Descriptor.FindReplica(store.options.NodeID).IsVoter()
+		generation := local.replica.GetState().Descriptor.Generation
+		if _, failure := local.replica.GetHighestTimestamp(generation); failure == nil {
+			reply.Shards = append(reply.Shards, &storepb.ShardGeneration{ShardId: uint64(local.id), Generation: generation})
+		}
 	}
-	respond(&storepb.HighestTimestamp{Timestamp: uint64(store.timestamps.highestIssued), IsIncomplete: isIncomplete})
+	slices.SortFunc(reply.Shards, func(left, right *storepb.ShardGeneration) int { return cmp.Compare(left.ShardId, right.ShardId) })
+	reply.Timestamp, reply.IsIncomplete = uint64(store.timestamps.highestIssued), len(reply.Shards) < len(store.shardsByID)
+	respond(reply)
 }

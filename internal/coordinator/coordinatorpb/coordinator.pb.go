@@ -47,8 +47,10 @@ type ShardRequest struct {
 	GetDecision *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
 	// Fail while the shard has an unpublished receipt with a commit timestamp at or below this one.
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Respond once the replica has applied this timestamp, which a voter has reported, or a higher one.
+	WaitForCommit uint64 `protobuf:"fixed64,13,opt,name=wait_for_commit,json=waitForCommit,proto3" json:"wait_for_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRequest) Reset() {
@@ -161,6 +163,13 @@ func (x *ShardRequest) GetGetDecision() *tidemarkpb.RequestId {
 func (x *ShardRequest) GetCheckReceiptsThrough() uint64 {
 	if x != nil {
 		return x.CheckReceiptsThrough
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetWaitForCommit() uint64 {
+	if x != nil {
+		return x.WaitForCommit
 	}
 	return 0
 }
@@ -302,7 +311,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xdd\x03\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x85\x04\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -318,7 +327,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x15get_highest_timestamp\x18\n" +
 	" \x01(\bR\x13getHighestTimestamp\x129\n" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
-	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\"\xfa\x01\n" +
+	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12&\n" +
+	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\"\xfa\x01\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +

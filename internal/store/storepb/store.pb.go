@@ -223,8 +223,10 @@ func (x *DataLoss) GetCompleteShardIds() []uint64 {
 type HighestTimestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// A voter on the node may have lost entries that it acknowledged.
-	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// shards lacks one of the node's replicas. It serves callers that do not know that field.
+	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// The replicas that are verified and have no unapplied descriptor change, by ascending shard ID.
+	Shards        []*ShardGeneration `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +275,65 @@ func (x *HighestTimestamp) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *HighestTimestamp) GetShards() []*ShardGeneration {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+type ShardGeneration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardGeneration) Reset() {
+	*x = ShardGeneration{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardGeneration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardGeneration) ProtoMessage() {}
+
+func (x *ShardGeneration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardGeneration.ProtoReflect.Descriptor instead.
+func (*ShardGeneration) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardGeneration) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ShardGeneration) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
@@ -292,10 +353,16 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\"8\n" +
 	"\bDataLoss\x12,\n" +
-	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\"U\n" +
+	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\"\x91\x01\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncompleteB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12:\n" +
+	"\x06shards\x18\x03 \x03(\v2\".tidemark.store.v1.ShardGenerationR\x06shards\"L\n" +
+	"\x0fShardGeneration\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generationB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -309,19 +376,21 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),    // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil),    // 1: tidemark.store.v1.SnapshotReply
 	(*DataLoss)(nil),         // 2: tidemark.store.v1.DataLoss
 	(*HighestTimestamp)(nil), // 3: tidemark.store.v1.HighestTimestamp
+	(*ShardGeneration)(nil),  // 4: tidemark.store.v1.ShardGeneration
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: tidemark.store.v1.HighestTimestamp.shards:type_name -> tidemark.store.v1.ShardGeneration
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -335,7 +404,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
