@@ -68,40 +68,47 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 		request.Term = 0
 	}
 	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
-	coordinator := job.coordinator
-	if coordinator.calls[node].count >= maxCallCount && !job.isDirectory {
-		coordinator.options.Loop.Post(func() {
-			if !job.isCancelled {
-				done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-					"node %d has %d unanswered calls to node %d", coordinator.options.NodeID, maxCallCount, node)})
-			}
+	job.coordinator.sendRequest(node, request, timeout, func(response *coordinatorpb.ShardResponse) {
+		if !job.isCancelled {
+			done(response)
+		}
+	})
+}
+
+// sendRequest is job.send for a request that is complete.
+func (coordinator *Coordinator) sendRequest(node identity.NodeID, request *coordinatorpb.ShardRequest, timeout time.Duration,
+	done func(*coordinatorpb.ShardResponse),
+) {
+	loop, calls := coordinator.options.Loop, coordinator.calls[node]
+	if calls.count >= maxCallCount && !request.IsDirectory {
+		loop.Post(func() {
+			done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+				"node %d has %d unanswered calls to node %d", coordinator.options.NodeID, maxCallCount, node)})
 		})
 		return
 	}
-	calls := coordinator.calls[node]
 	if calls.count++; calls.count == 1 {
-		calls.responseTime = job.getTime()
+		calls.responseTime = loop.GetMonotonicTime()
 	}
 	coordinator.calls[node] = calls
 	shardMethod.Call(coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
 		calls := coordinator.calls[node]
 		if calls.count--; err == nil {
-			calls.responseTime = job.getTime()
+			calls.responseTime = loop.GetMonotonicTime()
 		}
 		if coordinator.calls[node] = calls; calls.count == 0 {
 			delete(coordinator.calls, node)
 		}
 		if err != nil {
+			coordinator.recordCallFailure(node, err, loop.GetMonotonicTime()-calls.responseTime)
 			response = &coordinatorpb.ShardResponse{Error: routing.NewTransportError(node, err, rpc.MayHaveBeenDelivered(err))}
 		}
 		for _, routes := range [...][]*pb.Route{response.Routes, response.Error.GetRoutes()} {
 			for _, route := range routes {
-				job.coordinator.getRoutes(route.GetShard().GetShardID() == identity.DirectoryShardID).Update(route)
+				coordinator.getRoutes(route.GetShard().GetShardID() == identity.DirectoryShardID).Update(route)
 			}
 		}
-		if !job.isCancelled {
-			done(response)
-		}
+		done(response)
 	})
 }
 
@@ -155,10 +162,7 @@ func (call *shardCall) makeAttempt() {
 		call.done(nil)
 		return
 	}
-	node := call.retry.SelectNode(segment.Route, call.job.coordinator.options.Liveness.IsLive)
-	if call.replicaNode != 0 {
-		node = call.replicaNode
-	}
+	node, isRelay := call.selectNode(segment.Route)
 	if node == 0 {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
@@ -170,7 +174,10 @@ func (call *shardCall) makeAttempt() {
 	if timeout <<= call.doublingCount; call.job.timeout != 0 {
 		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), attemptTimeout))
 	}
-	if timeout += call.job.transferTime; isWatched || call.replicaNode != 0 {
+	if timeout += call.job.transferTime; isRelay {
+		request.Relay = &coordinatorpb.Relay{LeaderNodeId: segment.Route.LeaderNodeId, TimeoutNanoseconds: int64(timeout)}
+	}
+	if isWatched || call.replicaNode != 0 {
 		call.job.send(node, segment.Route, request, timeout, call.handleResponse)
 	} else {
 		call.sendUnwatched(node, segment.Route, request, timeout)

@@ -60,6 +60,8 @@ type Stats struct {
 	CommitCount, AbortCount uint64
 	// DecisionQueryCount is the number of times that an old prepared part asked its home shard.
 	DecisionQueryCount uint64
+	// RelayCount is the number of requests that this node passed on to a leader for another node.
+	RelayCount uint64
 }
 
 // Coordinator is one node's coordinator.
@@ -77,7 +79,9 @@ type Coordinator struct {
 	isPolled map[identity.ShardID]bool
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable map[identity.ShardID]bool
-	stats         Stats
+	// suspects holds the nodes whose last call failed, although liveness reports no failure.
+	suspects map[identity.NodeID]*suspect
+	stats    Stats
 }
 
 // New returns a coordinator, which serves its peers and observes options.Store from then on.
@@ -89,6 +93,7 @@ func New(options Options) *Coordinator {
 		calls:         map[identity.NodeID]nodeCalls{},
 		isPolled:      map[identity.ShardID]bool{},
 		isUnavailable: map[identity.ShardID]bool{},
+		suspects:      map[identity.NodeID]*suspect{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	announceMethod.Handle(options.Endpoint, coordinator.handleAnnouncement)

@@ -111,6 +111,9 @@ func (handler *shardHandler) finishCovered(descriptor *pb.ShardDescriptor, respo
 func (handler *shardHandler) finish(response *coordinatorpb.ShardResponse) {
 	request := handler.request
 	route := handler.coordinator.options.Store.GetRoute(handler.shardID)
+	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_NOT_LEADER && handler.relayRequest(route) {
+		return
+	}
 	isSameDescriptor := route.GetShard().GetId() == request.ShardId && route.GetShard().GetGeneration() == request.Generation
 	if route != nil && (!isSameDescriptor || route.Term != request.Term || response.Error != nil) {
 		response.Routes = append(response.Routes, route)

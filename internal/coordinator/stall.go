@@ -40,14 +40,18 @@ func (call *shardCall) sendUnwatched(node identity.NodeID, route *pb.Route, requ
 			return
 		}
 		segment, calls := call.findSegment(), coordinator.calls[node]
-		leader, isSilent := segment.Route.GetLeaderNodeId(), job.getTime()-calls.responseTime >= stallTimeout
-		if leader != 0 && identity.NodeID(leader) != node && (isSilent || leader != route.GetLeaderNodeId()) {
+		leader, silence := segment.Route.GetLeaderNodeId(), job.getTime()-calls.responseTime
+		maxSilence, unpolledNode := stallTimeout, node
+		if request.Relay != nil { // A relay that waits for the leader shows that it runs by answering a poll.
+			maxSilence, unpolledNode = 2*stallTimeout, identity.NodeID(leader)
+		}
+		if leader != 0 && identity.NodeID(leader) != node && (silence >= maxSilence || leader != route.GetLeaderNodeId()) {
 			isFinished = true
 			call.handleFailure(routing.NewTransportError(node, errLeaderChanged, true))
 			return
 		}
-		if isSilent {
-			job.pollVoters(segment, node)
+		if silence >= stallTimeout {
+			job.pollVoters(segment, unpolledNode)
 		}
 		timer = coordinator.options.Loop.Schedule(pollInterval/2, checkLeader)
 	}

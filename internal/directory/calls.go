@@ -14,15 +14,19 @@ const (
 	attemptTimeout = 3 * time.Second
 	// callTimeout ends the retries of one call.
 	callTimeout = 10 * time.Second
-	minBackoff  = 5 * time.Millisecond
-	maxBackoff  = time.Second
+	// relayDuration is how long a node uses a relay before it tries the service's node again.
+	relayDuration = 30 * time.Second
+	minBackoff    = 5 * time.Millisecond
+	maxBackoff    = time.Second
 	// After this many failures, half of the attempts ask a random node where the directory went.
 	knownReplicaAttemptCount = 6
 )
 
 var (
 	serviceMethod = rpc.NewMethod[directorypb.ServiceRequest, directorypb.ServiceResponse](32)
-	agentMethod   = rpc.NewMethod[directorypb.AgentRequest, directorypb.AgentResponse](33)
+	// relayMethod is serviceMethod, except that a node without the service passes the request on to it.
+	relayMethod = rpc.NewMethod[directorypb.ServiceRequest, directorypb.ServiceResponse](34)
+	agentMethod = rpc.NewMethod[directorypb.AgentRequest, directorypb.AgentResponse](33)
 )
 
 func newUnavailableError(format string, arguments ...any) *pb.Error {
@@ -64,19 +68,32 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 	call := directory.newLeaderCall(timeout)
 	var attempt func()
 	attempt = func() {
-		node := directory.selectServiceNode()
-		serviceMethod.Call(directory.options.Endpoint, node, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
+		node, method := directory.getRelayNode(), relayMethod
+		isRelayed := node != 0
+		if !isRelayed {
+			node, method = directory.selectServiceNode(), serviceMethod
+		}
+		method.Call(directory.options.Endpoint, node, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
 			var failure *pb.Error
 			switch {
 			case err != nil:
 				failure = routing.NewTransportError(node, err, false)
+				if node == directory.getServiceLeader() {
+					directory.search.silentLeader = node
+				}
 			case response.Redirect != nil:
 				directory.ObserveSeed(response.Redirect)
 				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node)
 			default:
-				directory.search = serviceSearch{}
+				if !isRelayed {
+					directory.search = serviceSearch{}
+				}
 				done(response)
 				return
+			}
+			directory.search.relay = 0
+			if !isRelayed && err == nil {
+				directory.selectRelay(node)
 			}
 			directory.search.retry.RecordFailure(failure)
 			directory.search.failureCount++
@@ -93,6 +110,31 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 type serviceSearch struct {
 	retry        routing.Retry
 	failureCount int
+	// silentLeader is a leader that this node has failed to reach. Calls go through relay, if that is
+	// not zero, until relayDeadline.
+	silentLeader, relay identity.NodeID
+	relayDeadline       time.Duration
+}
+
+func (directory *Directory) getServiceLeader() identity.NodeID {
+	return identity.NodeID(directory.options.DirectoryRoutes.Find(nil).GetLeaderNodeId())
+}
+
+// selectRelay makes node, which has just redirected a call, the relay if the leader is unreachable.
+func (directory *Directory) selectRelay(node identity.NodeID) {
+	options, search, leader := &directory.options, &directory.search, directory.getServiceLeader()
+	if leader != 0 && node != options.NodeID && (leader == search.silentLeader || !options.Liveness.IsLive(leader)) {
+		search.silentLeader, search.relay, search.relayDeadline = leader, node, options.Loop.GetMonotonicTime()+relayDuration
+	}
+}
+
+// getRelayNode returns the relay for the next attempt, or zero.
+func (directory *Directory) getRelayNode() identity.NodeID {
+	search := &directory.search
+	if search.silentLeader != directory.getServiceLeader() || directory.options.Loop.GetMonotonicTime() >= search.relayDeadline {
+		return 0
+	}
+	return search.relay
 }
 
 func (directory *Directory) selectServiceNode() identity.NodeID {
@@ -129,6 +171,20 @@ func (directory *Directory) handleServiceRequest(_ identity.NodeID, request *dir
 		return
 	}
 	directory.service.handleRequest(request, respond)
+}
+
+func (directory *Directory) handleRelayRequest(from identity.NodeID, request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
+	leader := directory.getServiceLeader()
+	if directory.service != nil || leader == 0 {
+		directory.handleServiceRequest(from, request, respond)
+		return
+	}
+	serviceMethod.Call(directory.options.Endpoint, leader, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
+		if err != nil { // The request may have had an effect, but it is idempotent.
+			response = &directorypb.ServiceResponse{Redirect: directory.GetSeed()}
+		}
+		respond(response)
+	})
 }
 
 func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *directorypb.AgentRequest, respond func(*directorypb.AgentResponse)) {

@@ -127,6 +127,7 @@ func Open(options Options) (*Directory, error) {
 	directory.ObserveSeed(options.Seed)
 
 	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
+	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{

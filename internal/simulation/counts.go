@@ -69,6 +69,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"coordinator: commits":                      coordinator.CommitCount,
 		"coordinator: aborts":                       coordinator.AbortCount,
 		"coordinator: decision queries":             coordinator.DecisionQueryCount,
+		"coordinator: relayed requests":             coordinator.RelayCount,
 		"coordinator: multi-shard reads":            coordinator.MultiShardReadCount,
 	})
 }

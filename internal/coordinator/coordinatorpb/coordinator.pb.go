@@ -49,6 +49,8 @@ type ShardRequest struct {
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
 	// Respond once the replica has applied this timestamp, which a voter has reported, or a higher one.
 	WaitForCommit uint64 `protobuf:"fixed64,13,opt,name=wait_for_commit,json=waitForCommit,proto3" json:"wait_for_commit,omitempty"`
+	// Set if the sender cannot reach the shard's leader.
+	Relay         *Relay `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +176,67 @@ func (x *ShardRequest) GetWaitForCommit() uint64 {
 	return 0
 }
 
+func (x *ShardRequest) GetRelay() *Relay {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+// Relay asks a follower to pass a request that needs the leader on to it.
+type Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A follower that knows another leader names that one instead.
+	LeaderNodeId       uint32 `protobuf:"varint,1,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	TimeoutNanoseconds int64  `protobuf:"varint,2,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Relay) GetLeaderNodeId() uint32 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *Relay) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
 type ShardResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Error  *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -192,7 +255,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +267,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +280,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -272,7 +335,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +347,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +360,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Announcement) GetTimestamp() uint64 {
@@ -311,7 +374,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x85\x04\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xbb\x04\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -328,7 +391,11 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	" \x01(\bR\x13getHighestTimestamp\x129\n" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12&\n" +
-	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\"\xfa\x01\n" +
+	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\x124\n" +
+	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"^\n" +
+	"\x05Relay\x12$\n" +
+	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xfa\x01\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -352,30 +419,32 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),         // 0: tidemark.coordinator.v1.ShardRequest
-	(*ShardResponse)(nil),        // 1: tidemark.coordinator.v1.ShardResponse
-	(*Announcement)(nil),         // 2: tidemark.coordinator.v1.Announcement
-	(*tidemarkpb.Request)(nil),   // 3: tidemark.v1.Request
-	(*shardpb.Command)(nil),      // 4: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil), // 5: tidemark.v1.RequestId
-	(*tidemarkpb.Error)(nil),     // 6: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),     // 7: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),  // 8: tidemark.v1.Response
+	(*Relay)(nil),                // 1: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),        // 2: tidemark.coordinator.v1.ShardResponse
+	(*Announcement)(nil),         // 3: tidemark.coordinator.v1.Announcement
+	(*tidemarkpb.Request)(nil),   // 4: tidemark.v1.Request
+	(*shardpb.Command)(nil),      // 5: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil), // 6: tidemark.v1.RequestId
+	(*tidemarkpb.Error)(nil),     // 7: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),     // 8: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),  // 9: tidemark.v1.Response
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	3, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	4, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	5, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	6, // 3: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	7, // 4: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	8, // 5: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	5, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	6, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	1, // 3: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	7, // 4: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	8, // 5: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	9, // 6: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -389,7 +458,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

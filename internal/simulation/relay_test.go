@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// transferLeader makes target the leader of shard id.
+func (scenario *scenario) transferLeader(id identity.ShardID, target *machine) {
+	for node, info := range scenario.findShard(id).infos {
+		if leader := scenario.findMachine(node); info.IsLeader && leader != target {
+			leader.process.Post(func() { require.Nil(scenario.t, leader.node.Store.TransferLeader(id, target.id)) })
+		}
+	}
+	scenario.runFor(200 * time.Millisecond)
+	require.True(scenario.t, scenario.findShard(id).infos[target.id].IsLeader)
+}
+
+func (scenario *scenario) countRelays() (count uint64) {
+	for _, machine := range scenario.machines {
+		count += machine.node.Coordinator.GetStats().RelayCount
+	}
+	return count
+}
+
+func (scenario *scenario) putAcrossShards() {
+	write := scenario.makePut(1)
+	write.Mutations = append(write.Mutations, scenario.makePut(9).Mutations...)
+	require.Nil(scenario.t, scenario.tryWrite(write))
+}
+
+// callAcrossShards makes a write, a scan and a purge that each need both shards.
+func (scenario *scenario) callAcrossShards() {
+	scenario.putAcrossShards()
+	require.Nil(scenario.t, scenario.tryScan())
+	scenario.purgeAll()
+}
+
+// linkCut blocks some traffic between the leaders of a home shard and of a participant.
+type linkCut func(scenario *scenario, home, participant identity.NodeID)
+
+func (scenario *scenario) requireRelays(home, participant *machine, cutLink linkCut) {
+	scenario.transferLeader(firstShard, home)
+	scenario.transferLeader(firstShard+1, participant)
+	cutLink(scenario, home.id, participant.id)
+	scenario.client = scenario.newClient(true, 12*time.Second)
+	scenario.callAcrossShards()
+	for range 10 {
+		scenario.runFor(time.Second)
+		startTime := scenario.getTime()
+		scenario.putAcrossShards()
+		require.Less(scenario.t, scenario.getTime()-startTime, 100*time.Millisecond)
+	}
+	scenario.callAcrossShards()
+	require.True(scenario.t, scenario.findShard(firstShard).infos[home.id].IsLeader)
+	require.True(scenario.t, scenario.findShard(firstShard + 1).infos[participant.id].IsLeader)
+
+	// Calls are direct again once the link is back.
+	scenario.world.Heal()
+	scenario.world.SetFilter(nil)
+	for range 3 {
+		scenario.runFor(time.Second)
+		scenario.callAcrossShards()
+	}
+	expectedCount := scenario.countRelays()
+	scenario.putAcrossShards()
+	require.Positive(scenario.t, expectedCount)
+	require.Equal(scenario.t, expectedCount, scenario.countRelays())
+}
+
+func TestCrossShardWritesCompleteWithoutTheLinkBetweenTheirLeaders(t *testing.T) {
+	cuts := map[string]linkCut{
+		"both directions": func(scenario *scenario, home, participant identity.NodeID) {
+			scenario.world.SetBlocked(home, participant, true)
+			scenario.world.SetBlocked(participant, home, true)
+		},
+		"requests": func(scenario *scenario, home, participant identity.NodeID) {
+			scenario.world.SetBlocked(home, participant, true)
+		},
+		"responses": func(scenario *scenario, home, participant identity.NodeID) {
+			scenario.world.SetBlocked(participant, home, true)
+		},
+		"calls but not heartbeats": func(scenario *scenario, home, participant identity.NodeID) {
+			scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+				return from != home || to != participant || channel != transport.ChannelRPC
+			})
+		},
+	}
+	for name, cutLink := range cuts {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+				scenario.requireRelays(scenario.machines[0], scenario.machines[1], cutLink)
+			})
+		})
+		t.Run(name+", no shard in common", func(t *testing.T) {
+			runScenario(t, func(parameters *parameters) { parameters.shardCount, parameters.machineCount = 2, 6 }, func(scenario *scenario) {
+				removed, sixth := scenario.startMove(), scenario.machines[founderCount]
+				scenario.runFor(2 * time.Second)
+				require.False(scenario.t, sixth.node.Liveness.IsWatched(removed.id))
+				scenario.requireRelays(sixth, removed, cutLink)
+			})
+		})
+	}
+}
+
+// cutLinkToDirectoryLeader returns the leader, which is the second machine.
+func (scenario *scenario) cutLinkToDirectoryLeader(separated *machine) *machine {
+	leader := scenario.machines[1]
+	scenario.transferLeader(identity.DirectoryShardID, leader)
+	scenario.world.SetBlocked(leader.id, separated.id, true)
+	scenario.world.SetBlocked(separated.id, leader.id, true)
+	return leader
+}
+
+func TestErasureIsReportedWithoutALinkToTheDirectoryLeader(t *testing.T) {
+	configure := func(parameters *parameters) {
+		parameters.machineCount, parameters.historyDuration, parameters.erasureDeadline = 6, 2*time.Second, 10*time.Second
+	}
+	runScenario(t, configure, func(scenario *scenario) {
+		leader := scenario.cutLinkToDirectoryLeader(scenario.machines[founderCount])
+		scenario.putKey(1, 1)
+		scenario.purgeAll()
+		commitTimestamp := hlc.Timestamp(scenario.history.highestTimestamp)
+		scenario.runFor(20 * time.Second)
+		require.True(scenario.t, scenario.findShard(identity.DirectoryShardID).infos[leader.id].IsLeader)
+		for _, machine := range scenario.machines {
+			require.GreaterOrEqual(scenario.t, machine.node.Directory.GetErasedThrough(), commitTimestamp, "node %d", machine.id)
+		}
+	})
+}
+
+func TestDirectoryFollowerCallsTheServiceWithoutALinkToItsLeader(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		follower := scenario.machines[0]
+		scenario.transferLeader(firstShard, scenario.machines[2])
+		leader := scenario.cutLinkToDirectoryLeader(follower)
+		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+			follower.process.Post(func() {
+				follower.node.Directory.PreSplit([][]byte{makeKey(5)}, func(_ *pb.PreSplitResponse, failure *pb.Error) { done(failure) })
+			})
+		}))
+		require.True(scenario.t, scenario.findShard(identity.DirectoryShardID).infos[leader.id].IsLeader)
+	})
+}
