@@ -31,6 +31,8 @@ const (
 	stableDelay = 10 * time.Second
 	// startupPeriod exempts the peers that come up just after this node, as in a new cluster.
 	startupPeriod = 2 * time.Second
+	// The service counts as dedicatedLoadFactor times a node's leader load.
+	dedicatedLoadFactor = 4
 )
 
 // balancer splits the shards that this node leads, and trades leaderships with its peers.
@@ -72,6 +74,20 @@ func newBalancer(directory *Directory) *balancer {
 // canReceiveLeaderships reports whether node can lead, and has been able to for stableDelay.
 func (balancer *balancer) canReceiveLeaderships(node identity.NodeID) bool {
 	return balancer.options.Liveness.CanLead(node) && balancer.stableTimes[node] <= balancer.options.Loop.GetMonotonicTime()
+}
+
+// isDedicatedLeader reports whether this node runs the service for so many nodes that it should lead no data shard.
+func (directory *Directory) isDedicatedLeader() bool {
+	return directory.service != nil && len(directory.catalog.nodeIDs) >= directory.options.Tuning.DedicatedLeaderNodeCount
+}
+
+// getOfferedLoad returns the load that this node states in offers. A dedicated leader's makes peers accept any shard.
+func (balancer *balancer) getOfferedLoad() placement.LeaderLoad {
+	load := balancer.meter.load
+	if balancer.isDedicatedLeader() {
+		load.RequestRate += dedicatedLoadFactor * max(load.GetWeight(), balancer.getMeanLoad().GetWeight())
+	}
+	return load
 }
 
 func (balancer *balancer) observeLoads(feed *directorypb.Feed) {
@@ -231,7 +247,7 @@ func (balancer *balancer) splitShard(shardID identity.ShardID, keys [][]byte, re
 }
 
 func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.Transfer {
-	own, mean := balancer.meter.load, balancer.getMeanLoad()
+	own, mean := balancer.getOfferedLoad(), balancer.getMeanLoad()
 	peerLoads := map[identity.NodeID]placement.LeaderLoad{}
 	isUrgent := false
 	for _, peer := range balancer.peerLoads {
@@ -267,7 +283,7 @@ func (balancer *balancer) offerTransfers(transfers []placement.Transfer) {
 	if len(transfers) == 0 {
 		return
 	}
-	target, load := transfers[0].Target, balancer.meter.load
+	target, load := transfers[0].Target, balancer.getOfferedLoad()
 	offer := &directorypb.LeadershipOffer{Source: &directorypb.PeerLoad{LeaderCount: uint32(load.LeaderCount), RequestRate: float32(load.RequestRate)}}
 	var remaining []placement.Transfer
 	for _, transfer := range transfers {
@@ -302,7 +318,7 @@ func (balancer *balancer) handleOffer(offer *directorypb.LeadershipOffer, respon
 
 func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
 	options := &balancer.options
-	if !balancer.canReceiveLeaderships(options.NodeID) {
+	if !balancer.canReceiveLeaderships(options.NodeID) || balancer.isDedicatedLeader() {
 		return nil
 	}
 	isVerified := map[uint64]bool{}

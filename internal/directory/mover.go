@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -17,10 +16,8 @@ import (
 const (
 	// idlePlanInterval separates plans while nothing moves.
 	idlePlanInterval = time.Second
-	// balanceDelay is how long an imbalance lasts before replicas move because of it.
+	// balanceDelay is how long consecutive plans need balancing before it begins. Each outlier also has its own delay.
 	balanceDelay = 5 * time.Second
-	// outlierDelay replaces it for a node whose request rate is only slightly outside the thresholds.
-	outlierDelay = time.Minute
 	// orderRepeatDelay is how long an accepted order may go without a new descriptor.
 	orderRepeatDelay = 3 * time.Second
 	pinDuration      = time.Hour
@@ -66,14 +63,13 @@ type mover struct {
 	nextPlanTime time.Duration
 	// balancedTime is when a plan last found nothing to balance.
 	balancedTime time.Duration
-	// outlierTimes holds, for each outlier of the latest plan, since when it has been one.
-	outlierTimes map[identity.NodeID]time.Duration
+	history      *placement.History
 }
 
 func newMover(service *service) *mover {
 	return &mover{
 		service: service, moves: map[identity.ShardID]placement.Copyset{}, orders: map[identity.ShardID]sentOrder{},
-		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(),
+		pins: map[identity.ShardID]time.Duration{}, balancedTime: service.options.Loop.GetMonotonicTime(), history: placement.NewHistory(),
 	}
 }
 
@@ -102,9 +98,8 @@ func (mover *mover) makeTopology() *placement.Topology {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
 		// A node that has lost its copysets does not get another repair delay from a new service.
 		isOverdue := now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay || (len(isMember) > 0 && !isMember[id])
-		outlierTime, isOutlier := mover.outlierTimes[id]
 		nodes[index] = placement.Node{
-			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: isOutlier && now-outlierTime >= outlierDelay,
+			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
 			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
 			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
 		}
@@ -137,7 +132,7 @@ func (mover *mover) startPlan(now time.Duration) {
 		_, isPinned := mover.pins[shardID]
 		input.Shards[index] = placement.Shard{
 			Descriptor: mover.catalog.getShard(shardID), Leader: mover.getLeader(shardID), Bytes: usage.GetBytes(),
-			RequestRate: float64(usage.GetRequestRate()), Target: mover.moves[shardID], IsPinned: isPinned,
+			RequestRate: float64(usage.GetRequestRate()), IsUnmeasured: usage == nil, Target: mover.moves[shardID], IsPinned: isPinned,
 		}
 	}
 	job := mover.preSplit
@@ -154,25 +149,20 @@ func (mover *mover) startPlan(now time.Duration) {
 			} else if input.PreSplit != nil {
 				job.progress = &pb.PreSplitResponse{RemainingKeyCount: uint32(plan.RemainingKeyCount), MovingShardCount: uint32(plan.MovingShardCount)}
 			}
-			mover.applyPlan(plan, input.CanBalance)
+			mover.applyPlan(plan)
 		})
 	})
 }
 
-func (mover *mover) applyPlan(plan placement.Plan, canBalance bool) {
+func (mover *mover) applyPlan(plan placement.Plan) {
 	if !mover.isServing() {
 		return
 	}
 	now := mover.options.Loop.GetMonotonicTime()
 	mover.isPlanning, mover.nextPlanTime = false, now+idlePlanInterval
 	mover.storeCopysets(plan.Copysets)
-	earlierTimes := mover.outlierTimes
-	mover.outlierTimes = map[identity.NodeID]time.Duration{}
-	for _, node := range plan.Outliers {
-		mover.outlierTimes[node] = cmp.Or(earlierTimes[node], now)
-	}
-	// A search that found nothing is not repeated before balanceDelay.
-	if !plan.NeedsBalancing || (canBalance && len(plan.Moves)+len(mover.moves) == 0) {
+	mover.history.RecordPlan(plan, len(mover.catalog.nodeIDs), now)
+	if !plan.NeedsBalancing {
 		mover.balancedTime = now
 	}
 	for _, move := range plan.Moves {
@@ -286,19 +276,24 @@ func (mover *mover) handlePreSplit(keys [][]byte) *directorypb.ServiceResponse {
 
 // loadCopysets continues with the copysets of the previous service.
 func (mover *mover) loadCopysets() {
-	for _, stored := range mover.catalog.records.get(recordKey{kind: kindCopysets}).GetCopysets().GetCopysets() {
+	record := mover.catalog.records.get(recordKey{kind: kindCopysets})
+	for _, stored := range record.GetCopysets().GetCopysets() {
 		var copyset placement.Copyset
 		for _, node := range stored.NodeIds {
 			copyset = append(copyset, identity.NodeID(node))
 		}
 		mover.copysets = append(mover.copysets, copyset)
 	}
+	// A sequence is about the time of its write. Which of the copysets changed then is unknown.
+	age := max(0, time.Duration(int64(mover.options.Clock.GetPhysicalTime())-int64(record.GetSequence())))
+	mover.history.RecordCopysets(nil, mover.copysets, mover.options.Loop.GetMonotonicTime()-age)
 }
 
 func (mover *mover) storeCopysets(copysets []placement.Copyset) {
 	if slices.EqualFunc(copysets, mover.copysets, slices.Equal) {
 		return
 	}
+	mover.history.RecordCopysets(mover.copysets, copysets, mover.options.Loop.GetMonotonicTime())
 	mover.copysets = copysets
 	list := &directorypb.CopysetList{}
 	for _, copyset := range copysets {

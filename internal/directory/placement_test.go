@@ -324,3 +324,18 @@ func TestFlappingNodeGetsNoLeaderships(t *testing.T) {
 	}
 	cluster.waitUntil("the node leads shards again", 15*time.Second, func() bool { return flapping.countLeaderships() >= 8 })
 }
+
+func TestDirectoryLeaderOfALargeClusterLeadsNoDataShard(t *testing.T) {
+	cluster := newTestCluster(t, 9, directory.Tuning{DedicatedLeaderNodeCount: 9})
+	cluster.preSplit(90)
+	for range 2 {
+		leader := cluster.getDirectoryLeader()
+		cluster.waitUntil("the leader leads only the directory", 30*time.Second, func() bool { return leader.countLeaderships() == 1 })
+		cluster.world.RunFor(20 * time.Second)
+		transferCount := cluster.sumStats(getTransferCount)
+		cluster.world.RunFor(10 * time.Second)
+		require.Equal(t, 1, leader.countLeaderships())
+		require.Equal(t, transferCount, cluster.sumStats(getTransferCount))
+		cluster.restartNodes(leader)
+	}
+}

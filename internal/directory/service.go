@@ -61,15 +61,20 @@ type operation struct {
 	respond func(*directorypb.ServiceResponse)
 }
 
+func newService(directory *Directory, clientID uint64) *service {
+	service := &service{
+		directory: directory, options: &directory.options, catalog: newCatalog(), clientID: clientID,
+		nodesByToken: map[string]identity.NodeID{}, nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
+	}
+	service.mover = newMover(service)
+	return service
+}
+
 func (directory *Directory) startService(shardID identity.ShardID) {
 	if shardID != identity.DirectoryShardID || directory.service != nil {
 		return
 	}
-	service := &service{
-		directory: directory, options: &directory.options, catalog: newCatalog(), clientID: directory.options.Random.Uint64() | 1,
-		nodesByToken: map[string]identity.NodeID{}, nodes: map[identity.NodeID]*nodeState{}, usages: map[identity.ShardID]*directorypb.ShardUsage{},
-	}
-	service.mover = newMover(service)
+	service := newService(directory, directory.options.Random.Uint64()|1)
 	directory.service = service
 	directory.options.Loop.Post(func() { service.readRows(pb.NewSpan(keyspan.FromPrefix([]byte(rowPrefix))), 0, nil) })
 }

@@ -17,6 +17,9 @@ const (
 	costPerSecond      = 1_400_000
 	// maxFeedBurst is the cost that may be spent at once.
 	maxFeedBurst = costPerSecond / 100
+	// maxFeedCredit is how long unused budget remains. Without it, a loop whose timers run late
+	// would send one burst per cycle, and the reports in the queue would time out.
+	maxFeedCredit = 40 * time.Millisecond
 	// Pages shrink so that the queue's wait stays below maxFeedWait, down to minPageCost.
 	maxFeedWait = time.Second
 	minPageCost = feedCost
@@ -59,7 +62,7 @@ func (service *service) queueFeed(report *directorypb.Report, respond func(*dire
 
 func (service *service) sendFeeds() {
 	queue, now := &service.feeds, service.options.Loop.GetMonotonicTime()
-	queue.isScheduled, queue.paidTime = false, max(queue.paidTime, now)
+	queue.isScheduled, queue.paidTime = false, max(queue.paidTime, now-maxFeedCredit)
 	for len(queue.nodes) > 0 {
 		if debt := queue.paidTime - now; debt >= getCostDuration(maxFeedBurst) && service.isServing() {
 			queue.isScheduled = true
@@ -105,8 +108,9 @@ func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed
 		feed.Hints, feed.HintSequence = append(feed.Hints, hint), service.hints.getSequence(identity.ShardID(hint.ShardId))
 		cost += hintCost
 	}
+	isDedicated := service.directory.isDedicatedLeader()
 	for _, peer := range report.PeerIds {
-		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() {
+		if summary := service.getSummary(identity.NodeID(peer)); summary.GetCanLead() && (!isDedicated || peer != uint32(service.options.NodeID)) {
 			feed.PeerLoads = append(feed.PeerLoads, &directorypb.PeerLoad{NodeId: peer, LeaderCount: summary.LeaderCount, RequestRate: float32(summary.RequestRate)})
 		}
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	DefaultRepairDelay = 5 * time.Minute
 	DefaultSplitBytes  = 1536 << 20
+	// At defaultDedicatedLeaderNodeCount, the service answers half of its highest rate of periodic reports.
+	defaultDedicatedLeaderNodeCount = 250
 	// CurrentVersion is the highest cluster version that this binary supports.
 	CurrentVersion = shard.MaxClusterVersion
 	// initialVersion is the version of a new cluster: the lowest that this binary supports.
@@ -27,6 +29,8 @@ type Tuning struct {
 	// DisableBalancing turns off splits by load, and moves and leadership transfers that only
 	// improve balance. Repair, decommissioning, splits by size and commands still work.
 	DisableBalancing bool
+	// DedicatedLeaderNodeCount is the cluster size from which the directory's leader leads no data shard.
+	DedicatedLeaderNodeCount int
 	// MaxVersion replaces CurrentVersion, to test clusters of mixed versions.
 	MaxVersion uint32
 }
@@ -34,6 +38,7 @@ type Tuning struct {
 func (tuning Tuning) applyDefaults() Tuning {
 	tuning.RepairDelay = cmp.Or(tuning.RepairDelay, DefaultRepairDelay)
 	tuning.SplitBytes = cmp.Or(tuning.SplitBytes, DefaultSplitBytes)
+	tuning.DedicatedLeaderNodeCount = cmp.Or(tuning.DedicatedLeaderNodeCount, defaultDedicatedLeaderNodeCount)
 	tuning.MaxVersion = cmp.Or(tuning.MaxVersion, CurrentVersion)
 	return tuning
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -12,17 +13,20 @@ import (
 const (
 	highLoadThreshold = 0.10
 	lowLoadThreshold  = 0.20
-	balanceMargin     = 0.03
+	// The margin grows above marginCopysetCount: among more copysets, the noise makes the best one look better.
+	balanceMargin      = 0.03
+	marginCopysetCount = 100
 	// minMovedShardLoad is a fraction of the mean shard's load.
 	minMovedShardLoad = 0.5
-	// maxSearchCount bounds the time of one plan.
-	maxSearchCount = 256
+	// A search visits every copyset. These limits keep one plan to a few milliseconds.
+	maxSearchCount         = 256
+	maxVisitedCopysetCount = 16 << 10
 )
 
 // loadVector holds bytes, requests per second and replica count, as fractions of a node's mean.
 type loadVector [3]float64
 
-const requestRateDimension = 1
+const bytesDimension, requestRateDimension = 0, 1
 
 // minLoadScale replaces a smaller mean, so that differences between nearly idle nodes move nothing.
 var minLoadScale = loadVector{8 << 20, 500, 50}
@@ -37,11 +41,30 @@ func (vector *loadVector) add(other loadVector, factor float64) {
 	}
 }
 
+func computeMeanShardLoad(shards []Shard) loadVector {
+	var sum loadVector
+	for _, shard := range shards {
+		if !shard.IsUnmeasured {
+			sum.add(loadVector{float64(shard.Bytes), shard.RequestRate, 1}, 1)
+		}
+	}
+	measuredCount := max(sum[2], 1)
+	return loadVector{sum[bytesDimension] / measuredCount, sum[requestRateDimension] / measuredCount, 1}
+}
+
+// estimateLoad returns the shard's load before normalization.
+func (planner *planner) estimateLoad(shard *Shard) loadVector {
+	if shard.IsUnmeasured {
+		return planner.meanShardLoad
+	}
+	return loadVector{float64(shard.Bytes), shard.RequestRate, 1}
+}
+
 func (planner *planner) computeLoads() {
 	var mean loadVector
 	for index := range planner.shards {
 		shard := &planner.shards[index]
-		shard.load = loadVector{float64(shard.Bytes), shard.RequestRate, 1}
+		shard.load = planner.estimateLoad(shard.Shard)
 		mean.add(shard.load, float64(len(shard.destination))/float64(max(planner.memberCount, 1)))
 	}
 	normalize := func(vector loadVector) loadVector {
@@ -55,16 +78,21 @@ func (planner *planner) computeLoads() {
 		shard := &planner.shards[index]
 		shard.load = normalize(shard.load)
 		planner.addLoad(shard.destination, shard.load, 1)
+		if shard.IsUnmeasured {
+			for _, member := range shard.destination {
+				planner.isUnmeasured[planner.getSlot(member)] = true
+			}
+		}
 	}
 }
 
+// getSlot returns the index of node in loads. Nodes above the topology's highest ID share the last one.
+func (planner *planner) getSlot(node identity.NodeID) int {
+	return min(int(node), len(planner.loads)-1)
+}
+
 func (planner *planner) getLoad(node identity.NodeID) *loadVector {
-	load := planner.loads[node]
-	if load == nil {
-		load = &loadVector{}
-		planner.loads[node] = load
-	}
-	return load
+	return &planner.loads[planner.getSlot(node)]
 }
 
 func (planner *planner) addLoad(copyset Copyset, load loadVector, factor float64) {
@@ -86,6 +114,8 @@ type deviation struct {
 	ratio     float64
 	dimension int
 	isHigh    bool
+	// isUnmeasured is true if the node's load is partly an estimate.
+	isUnmeasured bool
 }
 
 func (planner *planner) getDeviation(node identity.NodeID) (greatest deviation) {
@@ -95,45 +125,60 @@ func (planner *planner) getDeviation(node identity.NodeID) (greatest deviation) 
 			greatest = deviation{ratio: ratio, dimension: dimension, isHigh: excess > 0}
 		}
 	}
+	greatest.isUnmeasured = planner.isUnmeasured[planner.getSlot(node)]
 	return greatest
 }
 
 // findOutliers returns the nodes outside the thresholds, the furthest first.
-func (planner *planner) findOutliers() []identity.NodeID {
-	var outliers []identity.NodeID
-	deviations := map[identity.NodeID]float64{}
+func (planner *planner) findOutliers() []Outlier {
+	var outliers []Outlier
 	for _, node := range planner.nodes {
-		if ratio := planner.getDeviation(node.ID).ratio; ratio > 1 && node.IsLive && !node.IsLeaving {
-			outliers = append(outliers, node.ID)
-			deviations[node.ID] = ratio
+		if deviation := planner.getDeviation(node.ID); deviation.ratio > 1 && !node.IsLeaving {
+			outliers = append(outliers, Outlier{Node: node.ID, deviation: deviation})
 		}
 	}
-	slices.SortStableFunc(outliers, func(left, right identity.NodeID) int {
-		return cmp.Compare(deviations[right], deviations[left])
-	})
+	slices.SortStableFunc(outliers, func(left, right Outlier) int { return cmp.Compare(right.ratio, left.ratio) })
 	return outliers
 }
 
-// balanceNodes starts one move for each outlier in turn, while that helps and budget remains.
-func (planner *planner) balanceNodes(outliers []identity.NodeID) {
+func (planner *planner) isMeasured(copyset Copyset) bool {
+	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return planner.isUnmeasured[planner.getSlot(member)] })
+}
+
+// balanceNodes starts one move for each lasting outlier in turn, while that helps and budget remains.
+func (planner *planner) balanceNodes() {
+	var queue []*Outlier
+	for index, outlier := range planner.plan.Outliers {
+		if node := planner.GetNode(outlier.Node); node.IsLastingOutlier && node.IsLive && !outlier.isUnmeasured {
+			queue = append(queue, &planner.plan.Outliers[index])
+		}
+	}
+	if len(queue) == 0 {
+		return
+	}
 	residents := make([][]*plannedShard, len(planner.plan.Copysets))
 	for index := range planner.shards {
 		shard := &planner.shards[index]
-		copysetIndex, isPlaced := planner.copysetIndexes[shard.voters.getKey()]
-		if isPlaced && planner.isSettled(shard) && shard.Descriptor.GetShardID() != identity.DirectoryShardID {
-			residents[copysetIndex] = append(residents[copysetIndex], shard)
+		if shard.copysetIndex >= 0 && planner.isSettled(shard) && planner.isMeasured(shard.voters) &&
+			shard.Descriptor.GetShardID() != identity.DirectoryShardID {
+			residents[shard.copysetIndex] = append(residents[shard.copysetIndex], shard)
 		}
 	}
-	for searchCount := 0; searchCount < maxSearchCount && len(outliers) > 0; searchCount++ {
-		node := outliers[0]
-		outliers = outliers[1:]
-		deviation := planner.getDeviation(node)
+	searchLimit := min(maxSearchCount, 1+maxVisitedCopysetCount/max(len(residents), 1))
+	for searchCount := 0; searchCount < searchLimit && len(queue) > 0; queue = queue[1:] {
+		outlier := queue[0]
+		deviation := planner.getDeviation(outlier.Node)
 		if deviation.ratio <= 1 {
 			continue
 		}
-		if best := planner.findBestMove(node, deviation, residents); best.shard != nil {
+		searchCount++
+		best, isBlocked := planner.findBestMove(outlier.Node, deviation, residents)
+		if best.shard != nil {
 			planner.startMove(best.shard, best.target)
-			outliers = append(outliers, node)
+			planner.plan.BalanceMoveCount++
+			queue = append(queue, outlier)
+		} else if !isBlocked {
+			outlier.IsStuck, outlier.deviation = true, deviation
 		}
 	}
 }
@@ -146,10 +191,12 @@ type candidateMove struct {
 }
 
 // findBestMove searches the moves that take a replica from a node above the mean, or bring one to a
-// node below it. It ignores shards that are too small to reduce the deviation.
-func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (best candidateMove) {
+// node below it. It ignores shards that are too small to reduce the deviation. isBlocked is true
+// if a move with a gain waits for budget.
+func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, residents [][]*plannedShard) (best candidateMove, isBlocked bool) {
 	meanShardLoad := planner.meanLoad[deviation.dimension] * float64(planner.memberCount) / float64(ReplicationFactor*len(planner.shards))
 	copysets := planner.plan.Copysets
+	margin := balanceMargin * math.Sqrt(max(1, float64(len(copysets))/marginCopysetCount))
 	var ownLoads []loadVector
 	for _, ownIndex := range planner.memberships[node] {
 		ownLoads = append(ownLoads, planner.sumLoads(copysets[ownIndex]))
@@ -169,12 +216,18 @@ func (planner *planner) findBestMove(node identity.NodeID, deviation deviation, 
 			replicaCount := float64(target.countMissing(copysets[sourceIndex]))
 			for _, shard := range residents[sourceIndex] {
 				gain := sign*shard.load.dot(difference)/replicaCount - shard.load.dot(shard.load) -
-					shard.load.dot(loadVector{balanceMargin, balanceMargin, balanceMargin})
-				if gain > best.gain && shard.load[deviation.dimension] >= minMovedShardLoad*meanShardLoad && !shard.isBusy && planner.canStartMove(shard, target) {
+					shard.load.dot(loadVector{margin, margin, margin})
+				if gain <= best.gain || shard.load[deviation.dimension] < minMovedShardLoad*meanShardLoad || shard.isBusy ||
+					!planner.canMove(shard.voters, target) || !planner.isMeasured(target) {
+					continue
+				}
+				if planner.canStartMove(shard, target) {
 					best = candidateMove{shard: shard, target: target, gain: gain}
+				} else {
+					isBlocked = true
 				}
 			}
 		}
 	}
-	return best
+	return best, isBlocked
 }

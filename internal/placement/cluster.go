@@ -22,8 +22,7 @@ type Node struct {
 	IsLeaving bool
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
-	// IsLastingOutlier is true if it has been in Plan.Outliers for long. Otherwise its request rate,
-	// which fluctuates, moves replicas only at twice the threshold.
+	// IsLastingOutlier permits moves that reduce the node's deviation. History decides it.
 	IsLastingOutlier bool
 }
 
@@ -37,6 +36,8 @@ type Shard struct {
 	Leader      identity.NodeID
 	Bytes       uint64
 	RequestRate float64
+	// IsUnmeasured is true if Bytes and RequestRate are unknown. Its nodes take no part in balancing.
+	IsUnmeasured bool
 	// Target is the destination of the move in progress, or nil.
 	Target Copyset
 	// IsPinned is true if an operator placed the shard. Only a repair moves it.
@@ -104,8 +105,9 @@ func IsChanging(descriptor *pb.ShardDescriptor) bool {
 
 // Topology is an immutable index of the nodes.
 type Topology struct {
-	nodes   []Node
-	indexes map[identity.NodeID]int
+	nodes []Node
+	// nodesByID has a zero Node for an unknown ID. IDs are consecutive, so it is about as long as nodes.
+	nodesByID []Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
 	// zoneLimit is the most replicas of one shard in one zone: 2, unless the zones are too few or too small.
@@ -114,10 +116,13 @@ type Topology struct {
 
 // NewTopology indexes nodes, which are in ID order.
 func NewTopology(nodes []Node) *Topology {
-	topology := &Topology{nodes: nodes, indexes: make(map[identity.NodeID]int, len(nodes))}
+	topology := &Topology{nodes: nodes}
+	if len(nodes) > 0 {
+		topology.nodesByID = make([]Node, nodes[len(nodes)-1].ID+1)
+	}
 	zoneSizes := map[string]int{}
-	for index, node := range nodes {
-		topology.indexes[node.ID] = index
+	for _, node := range nodes {
+		topology.nodesByID[node.ID] = node
 		if !node.IsLeaving {
 			topology.memberCount++
 			zoneSizes[node.Zone]++
@@ -136,10 +141,10 @@ func NewTopology(nodes []Node) *Topology {
 
 // GetNode returns the node with id. An unknown node is down.
 func (topology *Topology) GetNode(id identity.NodeID) Node {
-	if index, isKnown := topology.indexes[id]; isKnown {
-		return topology.nodes[index]
+	if int(id) < len(topology.nodesByID) {
+		return topology.nodesByID[id]
 	}
-	return Node{ID: id}
+	return Node{}
 }
 
 func (topology *Topology) getCopysetSize() int { return min(ReplicationFactor, topology.memberCount) }

@@ -49,8 +49,10 @@ type Plan struct {
 	Splits []Split
 	// NeedsBalancing is true if there would be more moves with CanBalance, or might be.
 	NeedsBalancing bool
-	// Outliers are the nodes whose load is outside the thresholds.
-	Outliers []identity.NodeID
+	// Outliers begins with the furthest from the mean.
+	Outliers []Outlier
+	// BalanceMoveCount is the number of Moves that were started for outliers.
+	BalanceMoveCount int
 	// The progress of Input.PreSplit. It is complete when both are zero.
 	RemainingKeyCount, MovingShardCount int
 }
@@ -63,7 +65,9 @@ type plannedShard struct {
 	destination Copyset
 	// isBusy is true if the shard cannot start a move.
 	isBusy bool
-	load   loadVector
+	// copysetIndex is the index of voters in Plan.Copysets, or -1.
+	copysetIndex int
+	load         loadVector
 }
 
 type planner struct {
@@ -73,9 +77,13 @@ type planner struct {
 	// copysetIndexes finds a copyset in plan.Copysets, and memberships the copysets of a node.
 	copysetIndexes map[copysetKey]int
 	memberships    map[identity.NodeID][]int
-	loads          map[identity.NodeID]*loadVector
-	meanLoad       loadVector
-	moveCosts      map[identity.NodeID]int
+	// loads and isUnmeasured are indexed by node ID.
+	loads        []loadVector
+	isUnmeasured []bool
+	meanLoad     loadVector
+	// meanShardLoad stands in for the load of an unmeasured shard. It is not normalized.
+	meanShardLoad loadVector
+	moveCosts     map[identity.NodeID]int
 }
 
 // MakePlan decides which moves start and end. In order of priority, it repairs shards, continues
@@ -92,7 +100,7 @@ func MakePlan(input Input) Plan {
 	}
 	for index := range planner.shards {
 		shard := &planner.shards[index]
-		if _, isPlaced := planner.copysetIndexes[shard.voters.getKey()]; !isPlaced && planner.isSettled(shard) {
+		if shard.copysetIndex < 0 && planner.isSettled(shard) {
 			planner.plan.NeedsBalancing = true
 			if input.CanBalance {
 				planner.moveToNearestCopyset(shard)
@@ -100,15 +108,9 @@ func MakePlan(input Input) Plan {
 		}
 	}
 	planner.plan.Outliers = planner.findOutliers()
-	outliers := slices.DeleteFunc(slices.Clone(planner.plan.Outliers), func(node identity.NodeID) bool {
-		deviation := planner.getDeviation(node)
-		return deviation.dimension == requestRateDimension && deviation.ratio < 2 && !planner.GetNode(node).IsLastingOutlier
-	})
-	if len(outliers) > 0 {
-		planner.plan.NeedsBalancing = true
-		if input.CanBalance {
-			planner.balanceNodes(outliers)
-		}
+	planner.plan.NeedsBalancing = planner.plan.NeedsBalancing || len(planner.plan.Outliers) > 0
+	if input.CanBalance {
+		planner.balanceNodes()
 	}
 	return planner.plan
 }
@@ -120,7 +122,9 @@ func newPlanner(input Input) *planner {
 		shards:         make([]plannedShard, len(input.Shards)),
 		copysetIndexes: map[copysetKey]int{},
 		memberships:    map[identity.NodeID][]int{},
-		loads:          map[identity.NodeID]*loadVector{},
+		loads:          make([]loadVector, len(input.Topology.nodesByID)+1),
+		isUnmeasured:   make([]bool, len(input.Topology.nodesByID)+1),
+		meanShardLoad:  computeMeanShardLoad(input.Shards),
 		moveCosts:      map[identity.NodeID]int{},
 	}
 	for index, copyset := range planner.plan.Copysets {
@@ -139,7 +143,10 @@ func newPlanner(input Input) *planner {
 // describeShard accounts for the shard's move in progress, or ends it if it cannot finish.
 func (planner *planner) describeShard(shard *Shard) plannedShard {
 	voters := GetVoters(shard.Descriptor)
-	planned := plannedShard{Shard: shard, voters: voters, destination: voters}
+	planned := plannedShard{Shard: shard, voters: voters, destination: voters, copysetIndex: -1}
+	if index, isPlaced := planner.copysetIndexes[voters.getKey()]; isPlaced {
+		planned.copysetIndex = index
+	}
 	hasQuorum := planner.hasLiveQuorum(shard.Descriptor)
 	target := shard.Target
 	if target != nil && (!hasQuorum || !planner.canMove(voters, target)) {
@@ -165,13 +172,13 @@ func (planner *planner) isSettled(shard *plannedShard) bool {
 	return !shard.isBusy && !shard.IsPinned && planner.isLive(shard.voters)
 }
 
-func (shard *plannedShard) getMoveCost() int {
-	return int(min(1+shard.Bytes/bytesPerMoveCost, maxMoveCost))
+func (planner *planner) getMoveCost(shard *plannedShard) int {
+	return int(min(1+planner.estimateLoad(shard.Shard)[bytesDimension]/bytesPerMoveCost, maxMoveCost))
 }
 
 // canStartMove reports whether the leader, which sends the snapshots, and the new nodes have budget.
 func (planner *planner) canStartMove(shard *plannedShard, target Copyset) bool {
-	limit := moveBudget - shard.getMoveCost()
+	limit := moveBudget - planner.getMoveCost(shard)
 	for _, member := range target {
 		if !shard.voters.Contains(member) && planner.moveCosts[member] > limit {
 			return false
@@ -181,10 +188,10 @@ func (planner *planner) canStartMove(shard *plannedShard, target Copyset) bool {
 }
 
 func (planner *planner) chargeMove(shard *plannedShard, target Copyset) {
-	planner.moveCosts[shard.Leader] += shard.getMoveCost()
+	planner.moveCosts[shard.Leader] += planner.getMoveCost(shard)
 	for _, member := range target {
 		if !shard.voters.Contains(member) {
-			planner.moveCosts[member] += shard.getMoveCost()
+			planner.moveCosts[member] += planner.getMoveCost(shard)
 		}
 	}
 }
@@ -200,11 +207,14 @@ func (planner *planner) startMove(shard *plannedShard, target Copyset) {
 // repairShards moves the shards that have a leaving node, too few voters or too many in one zone.
 // Those with the fewest live voters go first, and the directory shard before its equals.
 func (planner *planner) repairShards() {
+	needsRepair := func(voters Copyset) bool {
+		return planner.hasLeavingNode(voters) || len(voters) < planner.getCopysetSize() || planner.ExceedsZoneLimit(voters)
+	}
+	hasDamagedCopyset := slices.ContainsFunc(planner.plan.Copysets, needsRepair)
 	var damaged []*plannedShard
 	for index := range planner.shards {
 		shard := &planner.shards[index]
-		if !shard.isBusy && (planner.hasLeavingNode(shard.voters) || len(shard.voters) < planner.getCopysetSize() ||
-			planner.ExceedsZoneLimit(shard.voters)) {
+		if !shard.isBusy && (shard.copysetIndex < 0 || hasDamagedCopyset) && needsRepair(shard.voters) {
 			damaged = append(damaged, shard)
 		}
 	}

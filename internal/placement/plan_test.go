@@ -223,7 +223,7 @@ func TestBriefSmallDeviationMovesNothing(t *testing.T) {
 		}
 	}
 	plan, hasChanged := cluster.runRound()
-	require.Contains(t, plan.Outliers, identity.NodeID(7))
+	require.True(t, slices.ContainsFunc(plan.Outliers, func(outlier Outlier) bool { return outlier.Node == 7 }))
 	require.False(t, hasChanged)
 	cluster.nodes[6].IsLastingOutlier = true
 	_, hasChanged = cluster.runRound()

@@ -1,0 +1,140 @@
+package directory
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+const fleetNodeCount, fleetShardCount = 900, 9000
+
+// newFleetService returns a service without a store, which has the records and leaders of a large fleet.
+func newFleetService(process *simenv.Process) *service {
+	clock := hlc.NewClock(process, time.Second)
+	directory := &Directory{options: Options{
+		Loop: process, Executor: process, Clock: clock, Transport: process.NewTransport(1, "", clock),
+		Logger: slog.New(slog.DiscardHandler), Tuning: Tuning{}.applyDefaults(),
+	}}
+	service := newService(directory, 1)
+	service.id = 1
+	for _, record := range makeFleetRecords() {
+		service.applyRecord(record)
+		if shard := record.Shard; shard != nil {
+			service.hints.put(shard.GetShardID(), shard.Id, &directorypb.LeaderHint{ShardId: shard.Id, NodeId: uint32(shard.Replicas[0].GetNode()), Term: 2})
+		}
+	}
+	return service
+}
+
+func makeFleetRecords() (records []*directorypb.Record) {
+	for id := range uint32(fleetNodeCount) {
+		records = append(records, &directorypb.Record{Node: &directorypb.NodeRecord{Id: id + 1, Token: fmt.Sprint("token-", id)}})
+	}
+	for id := range uint64(fleetShardCount) {
+		shard := &pb.ShardDescriptor{Id: id + 1, Generation: 1, Start: fmt.Appendf(nil, "%024d", id), End: fmt.Appendf(nil, "%024d", id+1)}
+		for offset := range uint64(5) {
+			node := identity.NodeID((id+offset)%fleetNodeCount + 1)
+			shard.Replicas = append(shard.Replicas, &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(uint32(offset+1), node))})
+		}
+		records = append(records, &directorypb.Record{Shard: shard})
+	}
+	for index, record := range records {
+		record.Sequence = uint64(index + 1)
+	}
+	return records
+}
+
+func makeFleetReport(node identity.NodeID) *directorypb.Report {
+	return &directorypb.Report{Summary: &directorypb.NodeSummary{NodeId: uint32(node)}, RecordSequence: fleetNodeCount + fleetShardCount}
+}
+
+// A new service sends every node every leader. On a saturated machine its timers run late.
+func TestFeedsKeepTheirRateOnALateLoop(t *testing.T) {
+	world := simenv.NewWorld(1)
+	process := world.StartProcess()
+	process.SetCycleLatency(simenv.Latency{Min: 10 * time.Millisecond, Max: 50 * time.Millisecond})
+	service := newFleetService(process)
+	var longestWait time.Duration
+	var syncedCount int
+	feedCounts := map[time.Duration]int{}
+	var sendReport func(*directorypb.Report)
+	sendReport = func(report *directorypb.Report) {
+		startTime := world.GetMonotonicTime()
+		process.Post(func() {
+			service.handleReport(report, func(response *directorypb.ServiceResponse) {
+				longestWait = max(longestWait, world.GetMonotonicTime()-startTime)
+				feedCounts[world.GetMonotonicTime()]++
+				report.ServiceId, report.HintSequence = response.Feed.ServiceId, response.Feed.HintSequence
+				if response.Feed.HasMore {
+					sendReport(report)
+				} else {
+					syncedCount++
+				}
+			})
+		})
+	}
+	for _, node := range service.catalog.nodeIDs {
+		sendReport(makeFleetReport(node))
+	}
+	world.RunUntil(func() bool { return syncedCount == fleetNodeCount }, time.Minute)
+	t.Logf("every node has every leader after %v; longest wait %v", world.GetMonotonicTime(), longestWait)
+	require.Equal(t, fleetNodeCount, syncedCount)
+	require.Less(t, longestWait, attemptTimeout*2/3)
+	for cycleTime, feedCount := range feedCounts {
+		require.Less(t, feedCount, 100, "feeds in the cycle at %v", cycleTime)
+	}
+}
+
+// discardingExecutor keeps the planner, which does not run on the loop, out of a benchmark.
+type discardingExecutor struct{ env.Executor }
+
+func (discardingExecutor) Submit(env.TaskClass, func()) {}
+
+// BenchmarkServiceStep times the service's longest callbacks on the loop.
+func BenchmarkServiceStep(b *testing.B) {
+	service := newFleetService(simenv.NewWorld(1).StartProcess())
+	service.options.Executor = discardingExecutor{}
+	for _, node := range service.catalog.nodeIDs {
+		service.nodes[node].summary = makeFleetReport(node).Summary
+	}
+	records := makeFleetRecords()
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"load records", func() {
+			started := newService(service.directory, 1)
+			for _, record := range records {
+				started.applyRecord(record)
+			}
+		}},
+		{"tick with a plan", func() {
+			service.computeClusterLoad()
+			service.finishDecommissions()
+			service.mover.startPlan(0)
+		}},
+		{"feeds of one cycle", func() {
+			for cost := 0; cost < maxFeedBurst+int(maxFeedCredit.Seconds()*costPerSecond); {
+				feed, pageCost := service.makeFeed(makeFleetReport(1), maxFeedBurst)
+				_, _ = feed.MarshalVT()
+				cost += feedCost + pageCost
+			}
+		}},
+	} {
+		b.Run(step.name, func(b *testing.B) {
+			for b.Loop() {
+				step.run()
+			}
+		})
+	}
+}
