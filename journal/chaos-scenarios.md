@@ -132,3 +132,18 @@ recorded then, so an old shard that recovered never became ready (seeds 168 and 
 
 One short run waited two minutes for its undecided purges. Its disks had stalled and leaderships had moved, probably the last
 shard's to the one node that applies. A purge that ends before the kill now counts as an interrupted setup.
+
+## Where a promotion's time goes
+
+A timeline of the new leader, for one shard with 256 MiB of unapplied writes, on a busy machine:
+
+| Step | Before, ms | After, ms | Cause |
+|---|---|---|---|
+| The kill is noticed | 20 to 50 | 20 to 30 | The kernel closes the sockets after it has freed the memory |
+| Election | 137 to 250 | 79 to 87 | Raft read the whole backlog from the log, on the loop, to look for a membership change. The replica knows that there is none. The rest is the delay of a lagging candidate. |
+| Apply | 270 to 490 | 230 to 360 | About 1 GB/s, as for a tenth of the backlog |
+| Apply paused | 146 to 351 | 198 to 427 | The backlog and the buffer exceed the buffers' budget, so a flush must finish first |
+
+In three alternating rounds the totals were 919, 740 and 999 ms before; 880, 993 and 964 ms with only the budget checked after each apply
+task, which starts the flush up to 100 ms earlier but also pauses earlier, since the buffers no longer overshoot; and 736, 960 and 687 ms with both.
+The time is linear in the backlog except for the two steps that a tenth of it never reaches: the lag delay and the flush.

@@ -111,6 +111,7 @@ func (host *Host) submitApplyTask(jobs []applyJob) {
 			for index := range jobs {
 				jobs[index].replica.finishApply(&jobs[index])
 			}
+			host.Listener.OnApplyTaskFinished()
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,6 +32,9 @@ type backlogReader struct {
 // append if it gets none.
 func (storage raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	replica := storage.replica
+	if replica.election.isSearchingLog && len(replica.descriptorChangeIndexes) == 0 && low > replica.state.AppliedIndex {
+		return slices.Repeat([]*raftpb.Entry{{}}, int(high-low)), nil
+	}
 	if replica.leadership == nil || low > replica.state.AppliedIndex || maxSize != maxAppendBytes || !storage.IsUncached(low) {
 		return storage.Group.Entries(low, high, maxSize)
 	}
@@ -45,6 +49,14 @@ func (storage raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, 
 	// The bound keeps a pause of the process during the read from stopping all later ones.
 	reader.nextReadTime = max(reader.nextReadTime, startTime-backlogBurstTime) + backlogTimeFactor*min(readTime, tickInterval)
 	return entries, err
+}
+
+// runCampaignStep runs a Raft call that starts a campaign. Raft then reads every unapplied entry, on
+// the loop, only to look for a membership change. If there is none, Entries returns empty entries.
+func (replica *Replica) runCampaignStep(step func()) {
+	replica.election.isSearchingLog = true
+	step()
+	replica.election.isSearchingLog = false
 }
 
 func (replica *Replica) waitForBacklogRead() {

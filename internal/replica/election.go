@@ -47,6 +47,8 @@ type electionState struct {
 	earlyPreVoteTime time.Duration
 	// hasYielded is set once a better candidate has appeared during this replica's first campaign.
 	hasYielded bool
+	// isSearchingLog is set during runCampaignStep.
+	isSearchingLog bool
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.
@@ -191,7 +193,7 @@ func (replica *Replica) startCampaign() {
 	// Neither call can fail: they step local messages.
 	if isEligible && replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter() {
 		replica.host.stats.Campaigns++
-		_ = replica.raft.Campaign()
+		replica.runCampaignStep(func() { _ = replica.raft.Campaign() })
 	} else {
 		_ = replica.raft.ForgetLeader()
 	}

@@ -41,6 +41,8 @@ type Listener interface {
 	OnDescriptorApplied(replica *Replica, children []*shard.Machine)
 	// OnSnapshotNeeded reports that the log cannot bring follower up to date.
 	OnSnapshotNeeded(replica *Replica, follower identity.ReplicaID)
+	// OnApplyTaskFinished reports that the write buffers may have grown by more than a cycle's writes.
+	OnApplyTaskFinished()
 	// OnCheckpointFinished reports a published checkpoint.
 	OnCheckpointFinished(replica *Replica)
 	// OnRemoved reports that the shard no longer has this replica.

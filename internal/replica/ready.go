@@ -240,9 +240,10 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if !replica.acceptTransfer(message) {
-			return
+		if replica.acceptTransfer(message) {
+			replica.runCampaignStep(func() { replica.stepRaft(message.Raft) })
 		}
+		return
 	}
 	replica.stepRaft(message.Raft)
 }

@@ -192,7 +192,7 @@ func (replica *Replica) startRecoveryElection(request *Message) {
 	// A higher term makes Raft a follower, which MsgTimeoutNow turns into a candidate without PreVote.
 	self := new(uint64(replica.id))
 	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: self, Term: new(highestTerm + 1)})
-	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: self})
+	replica.runCampaignStep(func() { replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: self}) })
 	if status := replica.raft.BasicStatus(); status.RaftState == raft.StateCandidate {
 		replica.host.stats.RecoveryElections++
 		replica.joinRecoveryElection(replica.id, status.GetTerm())

@@ -90,3 +90,33 @@ func TestSharedDiskStallMovesNoLeadership(t *testing.T) {
 	require.Equal(t, electionCount, cluster.countElections())
 	require.Zero(t, cluster.waitForLeader().store.GetStats().Replicas.LeaderTransfers)
 }
+
+func TestCampaignDoesNotReadTheBacklog(t *testing.T) {
+	const entryCount = 200
+	cluster := startTestClusterWithMemory(t, 5, 128<<20)
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	for _, follower := range followers {
+		follower.process.SetStalled(env.TaskApply, true)
+	}
+	value := makeIncompressibleValue(128 << 10)
+	for range entryCount {
+		cluster.put("key", value)
+	}
+	cluster.world.RunFor(time.Second)
+	countReads := func() (readCount uint64) {
+		for _, follower := range followers {
+			readCount += follower.store.GetStats().Log.CacheMissCount
+		}
+		return readCount
+	}
+	previousCount := countReads()
+	leader.kill()
+	cluster.waitForLeader()
+	require.Equal(t, previousCount, countReads())
+
+	for _, follower := range followers {
+		follower.process.SetStalled(env.TaskApply, false)
+	}
+	require.Equal(t, value, cluster.get("key"))
+	require.Greater(t, countReads(), previousCount, "the backlog must exceed the entry cache")
+}

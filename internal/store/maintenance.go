@@ -28,6 +28,8 @@ type maintenanceState struct {
 	isDiskFull                                          bool
 	diskUsage                                           env.DiskUsage
 
+	// checkedBufferBytes is the size of the write buffers at the last enforceBufferBudget.
+	checkedBufferBytes int64
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
 
@@ -73,14 +75,19 @@ func (store *Store) sweepReplicas(now time.Duration) {
 
 // enforceBudgets starts the checkpoints, truncations and compactions that are due.
 func (store *Store) enforceBudgets() {
+	store.enforceBufferBudget()
+	store.truncateLog()
+	store.startCompactions()
+}
+
+func (store *Store) enforceBufferBudget() {
 	budget := store.options.Budgets.WriteBufferBytes
 	bufferBytes := store.engine.GetBufferBytes()
+	store.maintenance.checkedBufferBytes = bufferBytes
 	store.host.SetApplyPaused(bufferBytes > budget*5/4)
 	if excessBytes := bufferBytes - budget*3/4; excessBytes > 0 {
 		store.flushLargestBuffers(excessBytes)
 	}
-	store.truncateLog()
-	store.startCompactions()
 }
 
 // flushLargestBuffers checkpoints the replicas with the largest write buffers, until the checkpoints

@@ -78,6 +78,13 @@ func (store listener) OnSnapshotNeeded(leader *replica.Replica, follower identit
 	store.queueSnapshot(leader, follower)
 }
 
+// OnApplyTaskFinished keeps up with a backlog, which can fill the buffers within one maintenanceInterval.
+func (store listener) OnApplyTaskFinished() {
+	if store.engine.GetBufferBytes()-store.maintenance.checkedBufferBytes >= store.options.Budgets.WriteBufferBytes/32 {
+		store.enforceBufferBudget()
+	}
+}
+
 func (store listener) OnCheckpointFinished(finished *replica.Replica) {
 	store.shardsByID[finished.GetShardID()].needsCompaction = true
 	store.startSnapshots()
