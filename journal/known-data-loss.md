@@ -21,6 +21,21 @@ because a voter can find corruption between the two. One or two damaged disks st
 `--recovery-timeout` obeys the same rule. Before, three reachable voters were enough for it even if one had a corrupt log,
 which could lose a write within the fault model.
 
+## Shards that arrive after the loss
+
+Saving additions late had a cost. A power loss just after a split or a move left the new shard off the list, and if three of its voters
+had ever lost anything, it waited for an operator.
+
+| Option | Verdict |
+|---|---|
+| Save at once | Narrows the window, but does not close it. |
+| List the lost spans instead | The loss of a manifest, or an old copy, affects spans that the node cannot name. They would stay lost until a replica moves in. |
+| Count a snapshot in which the node is a learner as new | A lagging peer can send such a snapshot to a voter that has forgotten the shard. |
+| **Record each listed shard's span, and keep a learner unverified until it is listed durably** | Chosen. A child lies in its parent's recorded span, so a split waits for no write. A move waits for one, and only on a node that has lost data. |
+
+Each new loss narrows the recorded spans to those of the current replicas, so a parent's old span cannot hide the loss of its child. A replica
+that is not intact gets no span until it is verified: my first version let an old copy's unsplit parent vouch for a child that it had forgotten.
+
 ## What is not a known loss
 
 A witness of another lineage, or a later rejoin that a peer remembers, also occur after a harmless move or crash. Counting

@@ -94,7 +94,6 @@ func (replica *Replica) startVerification(verification Verification) {
 	if verification.nonce == 0 {
 		replica.restartRejoin()
 	}
-	replica.checkVerification()
 	replica.tickVerification(replica.host.Loop.GetMonotonicTime())
 }
 
@@ -124,6 +123,11 @@ func (replica *Replica) checkVerification() {
 		return
 	}
 	if index := verification.admission.markerIndex; index != 0 && replica.state.AppliedIndex >= index {
+		// A verified learner becomes a voter, which a power loss must not leave counted as having lost data.
+		if listener := replica.host.Listener; !replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter() && listener.HasLostData(replica) {
+			listener.OnVerified(replica)
+			return
+		}
 		replica.host.stats.Rejoins++
 		replica.becomeVerified()
 	} else if recovery := verification.recovery; recovery.hasWinner && replica.state.AppliedTerm >= recovery.term &&
@@ -188,7 +192,7 @@ func (replica *Replica) admitRaftMessage(message *Message) bool {
 
 func (replica *Replica) tickVerification(now time.Duration) {
 	verification := &replica.verification
-	if verification.isVerified {
+	if replica.checkVerification(); verification.isVerified || replica.isClosed {
 		return
 	}
 	replica.requestTick()

@@ -9,9 +9,11 @@ import (
 	"slices"
 	"syscall"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/statefile"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -20,40 +22,82 @@ import (
 // evidence disappears with the repair of the files, so the record is durable before that starts.
 //
 // It lists the shards that are unaffected, because a node does not know which shards it forgot.
-// Additions to the list may be saved late: a missing one can only make a recovery election wait.
+// Additions may be saved late: a missing one can only make a recovery election wait. A new shard is
+// never missing, because a child lies in its parent's recorded span and a learner waits for the save.
 type lossRecord struct {
 	file    statefile.File
 	hasLoss bool
-	// completeShards have lost nothing, or have been verified since.
-	completeShards      map[identity.ShardID]bool
+	// completeShards have lost nothing, or have been verified since. Each has its span at that time,
+	// or emptySpan if it was not intact, and may have forgotten a split.
+	completeShards map[identity.ShardID]keyspan.Span
+	// unsavedShards are the learners in completeShards that the file lacks. They count as affected.
+	unsavedShards       map[identity.ShardID]bool
 	isChanged, isSaving bool
 	// waiters run when the current contents are durable.
 	waiters []func()
 }
 
+// emptySpan contains no shard.
+var emptySpan = keyspan.Span{Start: []byte{0}, End: []byte{0}}
+
 func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) error {
 	record.file = statefile.File{FS: fileSystem, Path: filepath.Join(dataDirectory, "data-loss"), Magic: "TMDL", Version: 1}
-	record.completeShards = map[identity.ShardID]bool{}
+	record.completeShards, record.unsavedShards = map[identity.ShardID]keyspan.Span{}, map[identity.ShardID]bool{}
 	var contents storepb.DataLoss
 	err := record.file.ReadMessage(&contents)
 	record.hasLoss = !errors.Is(err, fs.ErrNotExist)
 	if !record.hasLoss || errors.Is(err, statefile.ErrDamaged) {
 		return nil
 	}
-	for _, id := range contents.CompleteShardIds {
-		record.completeShards[identity.ShardID(id)] = true
+	for index, id := range contents.CompleteShardIds {
+		span := emptySpan
+		if index < len(contents.CompleteSpans) {
+			span = keyspan.Span{Start: contents.CompleteSpans[index].Start, End: contents.CompleteSpans[index].End}
+		}
+		record.completeShards[identity.ShardID(id)] = span
 	}
 	return err
 }
 
-func (record *lossRecord) isAffected(id identity.ShardID) bool {
-	return record.hasLoss && !record.completeShards[id]
+func (record *lossRecord) isListed(id identity.ShardID) bool {
+	_, isFound := record.completeShards[id]
+	return isFound
 }
 
-func (record *lossRecord) markComplete(id identity.ShardID) {
-	if record.isAffected(id) {
-		record.completeShards[id], record.isChanged = true, true
+func (record *lossRecord) isAffected(id identity.ShardID) bool {
+	return record.hasLoss && (!record.isListed(id) || record.unsavedShards[id])
+}
+
+// inheritCompleteness lists a shard that is new on the node if it lies in the span of a listed one.
+func (record *lossRecord) inheritCompleteness(id identity.ShardID, span keyspan.Span) {
+	if record.isListed(id) || id == identity.DirectoryShardID {
+		return
 	}
+	for parentID, parentSpan := range record.completeShards {
+		if parentID != identity.DirectoryShardID && parentSpan.ContainsSpan(span) {
+			record.completeShards[id], record.isChanged = span, true
+			return
+		}
+	}
+}
+
+func (record *lossRecord) removeShard(id identity.ShardID) {
+	delete(record.completeShards, id)
+	delete(record.unsavedShards, id)
+}
+
+// recordCompleteShard starts to list a replica that holds everything that it ever acknowledged.
+func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
+	record, id := &store.loss, descriptor.GetShardID()
+	if !record.hasLoss || record.isListed(id) && !record.completeShards[id].IsEmpty() {
+		return
+	}
+	record.completeShards[id], record.isChanged = descriptor.GetKeySpan(), true
+	if !descriptor.FindReplica(store.options.NodeID).IsVoter() {
+		record.unsavedShards[id] = true
+		record.waiters = append(record.waiters, func() { delete(record.unsavedShards, id) })
+	}
+	store.saveLossRecord()
 }
 
 // takeContents returns the message to save.
@@ -62,6 +106,7 @@ func (record *lossRecord) takeContents() *storepb.DataLoss {
 	contents := &storepb.DataLoss{}
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
+		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
 	}
 	return contents
 }
@@ -74,15 +119,19 @@ func (store *Store) recordNodeLoss(cause error) error {
 	return store.loss.file.WriteMessage(store.loss.takeContents())
 }
 
-// markShardLoss marks one shard in memory.
+// markShardLoss marks one shard in memory, and every span without a local replica: the disk may be
+// an old copy that has forgotten it.
 func (store *Store) markShardLoss(id identity.ShardID) {
-	if !store.loss.hasLoss {
-		for local := range store.listShards() {
-			store.loss.completeShards[local.id] = true
+	record, completeShards := &store.loss, map[identity.ShardID]keyspan.Span{}
+	for local := range store.listShards() {
+		if local.id != id && (!record.hasLoss || record.isListed(local.id)) {
+			completeShards[local.id] = emptySpan
+			if local.replica != nil && local.replica.GetVerification().IsIntact() {
+				completeShards[local.id] = local.span
+			}
 		}
 	}
-	delete(store.loss.completeShards, id)
-	store.loss.hasLoss, store.loss.isChanged = true, true
+	record.completeShards, record.hasLoss, record.isChanged = completeShards, true, true
 }
 
 // recordShardLoss marks one shard, and calls done when that is durable.
@@ -111,6 +160,7 @@ func (store *Store) saveLossRecord() {
 			for _, done := range waiters {
 				done()
 			}
+			store.saveLossRecord()
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -226,4 +227,91 @@ func TestSnapshotThatFindsDiskFullLosesNothing(t *testing.T) {
 			require.Equal(t, uint64(1), lagging.store.GetStats().InstalledSnapshots)
 		})
 	}
+}
+
+// giveLossRecord makes node one that has lost data and has been repaired. From then on it cannot save
+// its loss record, as if every power loss came just before that.
+func (cluster *testCluster) giveLossRecord(node *testNode) {
+	node.process.Post(func() { node.store.recordShardLoss(identity.DirectoryShardID, func() {}) })
+	cluster.world.RunFor(time.Second)
+	node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.Contains(path, "data-loss") {
+			return fmt.Errorf("injected: %w", syscall.ENOSPC)
+		}
+		return nil
+	})
+}
+
+func (cluster *testCluster) cutPowerAndRestart() {
+	for _, node := range cluster.nodes {
+		node.cutPower()
+		node.fileSystem.SetInjector(nil)
+	}
+	cluster.startNodes()
+}
+
+func (cluster *testCluster) splitShard(key string, childID identity.ShardID) {
+	leader := cluster.waitForLeader()
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.Split(testShardID, [][]byte{[]byte(key)}, []identity.ShardID{childID}, done)
+	})
+}
+
+func TestEarlierLossDoesNotAffectTheChildOfASplit(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		cluster.giveLossRecord(node)
+	}
+	cluster.splitShard("g", testShardID+1)
+	cluster.put("last", "value")
+	cluster.world.RunFor(time.Second)
+	cluster.cutPowerAndRestart()
+	require.Equal(t, "value", cluster.get("last"))
+}
+
+func TestLossOfAChildOutlastsTheSpanOfItsParent(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 5)
+	node := cluster.listFollowers()[0]
+	cluster.giveLossRecord(node)
+	node.fileSystem.SetInjector(nil)
+	cluster.splitShard("g", childID)
+	cluster.put("last", "value")
+	cluster.world.RunFor(time.Second)
+	for _, other := range cluster.nodes {
+		if other != node {
+			other.kill()
+		}
+	}
+	node.process.Post(func() {
+		node.store.ReportStorageError(node.store.shardsByID[childID].replica.GetMachine(), lsm.ErrCorruption)
+	})
+	cluster.world.RunFor(time.Second)
+	node.cutPower()
+	cluster.startNode(node)
+	require.True(t, node.store.loss.isAffected(childID))
+	require.False(t, node.store.loss.isAffected(testShardID))
+}
+
+func TestEarlierLossDoesNotAffectAVoterThatMovedIn(t *testing.T) {
+	cluster := startTestCluster(t, 6)
+	leader, target := cluster.waitForLeader(), cluster.nodes[5]
+	cluster.giveLossRecord(target)
+	info, _ := leader.findReplica(testShardID)
+	replaced := info.Descriptor.FindReplica(cluster.listFollowers()[0].id).GetReplicaID()
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.AddReplica(testShardID, info.Descriptor.Generation, target.id, replaced, done)
+	})
+	isVoter := func() bool {
+		info, _ := leader.findReplica(testShardID)
+		return info.Descriptor.FindReplica(target.id).IsVoter()
+	}
+	cluster.world.RunFor(3 * time.Second)
+	require.False(t, isVoter(), "the replica became a voter while its node's file counted it as lost")
+
+	target.fileSystem.SetInjector(nil)
+	cluster.waitUntil("the promotion", 5*time.Second, isVoter)
+	target.cutPower()
+	cluster.startNode(target)
+	require.False(t, target.store.loss.isAffected(testShardID))
 }

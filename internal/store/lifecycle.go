@@ -51,8 +51,8 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			store.fail(err)
 			return
 		}
-		if !store.loss.isAffected(parentShard.id) {
-			store.loss.markComplete(local.id)
+		if store.loss.isListed(parentShard.id) && !store.loss.isListed(local.id) {
+			store.loss.completeShards[local.id], store.loss.isChanged = emptySpan, true
 		}
 		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
 		if !parent.IsLeader() {

@@ -108,5 +108,5 @@ func (store listener) OnDataLoss(local *replica.Replica) {
 }
 
 func (store listener) OnVerified(verified *replica.Replica) {
-	store.loss.markComplete(verified.GetShardID())
+	store.recordCompleteShard(verified.GetState().Descriptor)
 }

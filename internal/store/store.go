@@ -289,6 +289,7 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 	if local == nil {
 		local = &localShard{id: id}
 		store.shardsByID[id] = local
+		store.loss.inheritCompleteness(id, span)
 		if id != identity.DirectoryShardID {
 			store.dataShards = slices.Insert(slices.Clip(store.dataShards), store.searchShards(span.Start), local)
 		}
@@ -299,7 +300,7 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 
 func (store *Store) releaseShard(local *localShard) {
 	delete(store.shardsByID, local.id)
-	delete(store.loss.completeShards, local.id)
+	store.loss.removeShard(local.id)
 	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })
 }
 

@@ -178,8 +178,11 @@ type DataLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards whose replica on this node has lost nothing, or has been verified since.
 	CompleteShardIds []uint64 `protobuf:"varint,1,rep,packed,name=complete_shard_ids,json=completeShardIds,proto3" json:"complete_shard_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The spans that those shards had when they were listed, in the same order, or none. A shard that
+	// is split off one of them later has lost nothing either.
+	CompleteSpans []*KeySpan `protobuf:"bytes,2,rep,name=complete_spans,json=completeSpans,proto3" json:"complete_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DataLoss) Reset() {
@@ -219,6 +222,66 @@ func (x *DataLoss) GetCompleteShardIds() []uint64 {
 	return nil
 }
 
+func (x *DataLoss) GetCompleteSpans() []*KeySpan {
+	if x != nil {
+		return x.CompleteSpans
+	}
+	return nil
+}
+
+type KeySpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty means no bound.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySpan) Reset() {
+	*x = KeySpan{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySpan) ProtoMessage() {}
+
+func (x *KeySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
+func (*KeySpan) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeySpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeySpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // HighestTimestamp is the highest timestamp that a node knows the cluster to have issued.
 type HighestTimestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -233,7 +296,7 @@ type HighestTimestamp struct {
 
 func (x *HighestTimestamp) Reset() {
 	*x = HighestTimestamp{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +308,7 @@ func (x *HighestTimestamp) String() string {
 func (*HighestTimestamp) ProtoMessage() {}
 
 func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[3]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +321,7 @@ func (x *HighestTimestamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HighestTimestamp.ProtoReflect.Descriptor instead.
 func (*HighestTimestamp) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HighestTimestamp) GetTimestamp() uint64 {
@@ -292,7 +355,7 @@ type ShardGeneration struct {
 
 func (x *ShardGeneration) Reset() {
 	*x = ShardGeneration{}
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +367,7 @@ func (x *ShardGeneration) String() string {
 func (*ShardGeneration) ProtoMessage() {}
 
 func (x *ShardGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_storepb_store_proto_msgTypes[4]
+	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +380,7 @@ func (x *ShardGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardGeneration.ProtoReflect.Descriptor instead.
 func (*ShardGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardGeneration) GetShardId() uint64 {
@@ -351,9 +414,13 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"8\n" +
+	"isComplete\"{\n" +
 	"\bDataLoss\x12,\n" +
-	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\"\x91\x01\n" +
+	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\x12A\n" +
+	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\"1\n" +
+	"\aKeySpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x91\x01\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12#\n" +
 	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12:\n" +
@@ -376,21 +443,23 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),    // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil),    // 1: tidemark.store.v1.SnapshotReply
 	(*DataLoss)(nil),         // 2: tidemark.store.v1.DataLoss
-	(*HighestTimestamp)(nil), // 3: tidemark.store.v1.HighestTimestamp
-	(*ShardGeneration)(nil),  // 4: tidemark.store.v1.ShardGeneration
+	(*KeySpan)(nil),          // 3: tidemark.store.v1.KeySpan
+	(*HighestTimestamp)(nil), // 4: tidemark.store.v1.HighestTimestamp
+	(*ShardGeneration)(nil),  // 5: tidemark.store.v1.ShardGeneration
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
-	4, // 0: tidemark.store.v1.HighestTimestamp.shards:type_name -> tidemark.store.v1.ShardGeneration
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
+	5, // 1: tidemark.store.v1.HighestTimestamp.shards:type_name -> tidemark.store.v1.ShardGeneration
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -404,7 +473,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
