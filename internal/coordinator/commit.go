@@ -24,9 +24,9 @@ const prepareTimeout = 3 * time.Second
 type commit struct {
 	led     *ledShard
 	request *pb.WriteRequest
-	// mutations are the request's, in key order; rangeDeletes and keys are unions of its spans.
-	mutations          []*pb.Mutation
-	rangeDeletes, keys spanSet
+	// mutations are the request's, in key order; rangeDeletes is the union of its spans.
+	mutations    []*pb.Mutation
+	rangeDeletes spanSet
 	// job is that of the current step.
 	job *job
 	// refusal is why a participant refused its part for good, or nil.
@@ -41,11 +41,6 @@ func (led *ledShard) startCommit(pending *shard.PendingWrite) {
 	request := pending.Request
 	commit := &commit{led: led, request: request, mutations: slices.Clone(request.Mutations), rangeDeletes: convertSpans(request.RangeDeletes)}
 	slices.SortFunc(commit.mutations, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
-	spans := append(make([]keyspan.Span, 0, len(commit.rangeDeletes)+len(commit.mutations)), commit.rangeDeletes...)
-	for _, mutation := range commit.mutations {
-		spans = append(spans, keyspan.FromKey(mutation.Key))
-	}
-	commit.keys = newSpanSet(spans)
 	led.commits[pending.GetRequestID()] = commit
 	led.coordinator.stats.ActiveCrossShardCount++
 	// The home shard prepares and resolves its own part with the pending record and the decision.
@@ -86,11 +81,11 @@ func (commit *commit) proposeOnParticipants(job *job, homeSpan keyspan.Span, bui
 			done(response)
 		}).start()
 	}
-	job.visitShards(commit.keys, listKeysOutside(homeSpan), visit, done)
+	job.visitShards(commit, listKeysOutside(homeSpan), visit, done)
 }
 
 func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span) {
-	if failure := commit.led.coordinator.findUnavailable(commit.keys, commit.led.state.Descriptor); failure != nil {
+	if failure := commit.led.coordinator.findUnavailable(commit, commit.led.state.Descriptor); failure != nil {
 		commit.decide(0, failure)
 		return
 	}
@@ -102,17 +97,30 @@ func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span
 	commit.proposeOnParticipants(commit.beginStep(prepareTimeout), homeSpan, buildCommand, commit.decide)
 }
 
+// findMutationIndex returns the index of the first mutation at or above key.
+func (commit *commit) findMutationIndex(key []byte) int {
+	index, _ := slices.BinarySearchFunc(commit.mutations, key, func(mutation *pb.Mutation, key []byte) int { return bytes.Compare(mutation.Key, key) })
+	return index
+}
+
+// findFirstKey implements keySet for the keys that the write changes.
+func (commit *commit) findFirstKey(region keyspan.Span) (key []byte, isFound bool) {
+	key, isFound = commit.rangeDeletes.findFirstKey(region)
+	if index := commit.findMutationIndex(region.Start); index < len(commit.mutations) {
+		if written := commit.mutations[index].Key; region.EndsAfter(written) && (!isFound || bytes.Compare(written, key) < 0) {
+			return written, true
+		}
+	}
+	return key, isFound
+}
+
 // clipWrite returns the part of the write in span, in time that does not grow with the other parts.
 func (commit *commit) clipWrite(span keyspan.Span) *pb.WriteRequest {
-	findIndex := func(key []byte) int {
-		index, _ := slices.BinarySearchFunc(commit.mutations, key, func(mutation *pb.Mutation, key []byte) int { return bytes.Compare(mutation.Key, key) })
-		return index
-	}
 	endIndex := len(commit.mutations)
 	if !span.IsUnbounded() {
-		endIndex = findIndex(span.End)
+		endIndex = commit.findMutationIndex(span.End)
 	}
-	part := &pb.WriteRequest{Id: commit.request.Id, Cutoff: commit.request.Cutoff, Mutations: commit.mutations[findIndex(span.Start):endIndex:endIndex]}
+	part := &pb.WriteRequest{Id: commit.request.Id, Cutoff: commit.request.Cutoff, Mutations: commit.mutations[commit.findMutationIndex(span.Start):endIndex:endIndex]}
 	for _, deleted := range commit.rangeDeletes.findOverlapping(span) {
 		part.RangeDeletes = append(part.RangeDeletes, pb.NewSpan(deleted.Intersect(span)))
 	}

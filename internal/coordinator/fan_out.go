@@ -14,6 +14,12 @@ import (
 // maxConcurrentVisits limits the shards that one fan-out waits for at a time.
 const maxConcurrentVisits = 1024
 
+// keySet is the keys of an operation.
+type keySet interface {
+	// findFirstKey returns the lowest key of the set in region, which is not empty.
+	findFirstKey(region keyspan.Span) (key []byte, isFound bool)
+}
+
 // spanSet is a sorted list of disjoint, non-empty spans.
 type spanSet []keyspan.Span
 
@@ -45,6 +51,14 @@ func (set spanSet) findOverlapping(region keyspan.Span) spanSet {
 	return set[:sort.Search(len(set), func(index int) bool { return !region.EndsAfter(set[index].Start) })]
 }
 
+func (set spanSet) findFirstKey(region keyspan.Span) (key []byte, isFound bool) {
+	overlapping := set.findOverlapping(region)
+	if len(overlapping) == 0 {
+		return nil, false
+	}
+	return overlapping[0].Intersect(region).Start, true
+}
+
 // shardVisitor runs an operation on the shard that holds key. The response tells how far that
 // shard reaches.
 type shardVisitor func(key []byte, done func(*coordinatorpb.ShardResponse))
@@ -54,7 +68,7 @@ type shardVisitor func(key []byte, done func(*coordinatorpb.ShardResponse))
 // any moment leaves no key out. A shard may be visited twice.
 type fanOut struct {
 	job   *job
-	keys  spanSet
+	keys  keySet
 	visit shardVisitor
 	done  func(highest hlc.Timestamp, failure *pb.Error)
 	// regions are the spans that are neither covered nor being visited.
@@ -66,7 +80,7 @@ type fanOut struct {
 
 // visitShards runs a fan-out over the keys in regions. done runs once, at the first failure or
 // after the last visit.
-func (job *job) visitShards(keys spanSet, regions []keyspan.Span, visit shardVisitor, done func(hlc.Timestamp, *pb.Error)) {
+func (job *job) visitShards(keys keySet, regions []keyspan.Span, visit shardVisitor, done func(hlc.Timestamp, *pb.Error)) {
 	(&fanOut{job: job, keys: keys, regions: regions, visit: visit, done: done}).advance()
 }
 
@@ -89,11 +103,10 @@ func (fanOut *fanOut) advance() {
 	for !fanOut.isDone && len(fanOut.regions) > 0 && fanOut.activeCount < maxConcurrentVisits {
 		region := fanOut.regions[len(fanOut.regions)-1]
 		fanOut.regions = fanOut.regions[:len(fanOut.regions)-1]
-		overlapping := fanOut.keys.findOverlapping(region)
-		if len(overlapping) == 0 {
+		var isFound bool
+		if region.Start, isFound = fanOut.keys.findFirstKey(region); !isFound {
 			continue
 		}
-		region.Start = overlapping[0].Intersect(region).Start
 		planned := fanOut.job.getRoutes().FindEdge(region, false).Span
 		fanOut.addRemainder(region, planned.End)
 		fanOut.activeCount++

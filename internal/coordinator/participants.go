@@ -3,6 +3,7 @@ package coordinator
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -25,16 +26,19 @@ func (coordinator *Coordinator) markUnavailable(key []byte) {
 }
 
 // findUnavailable returns an error if a marked shard, other than that of excluded, holds one of keys.
-func (coordinator *Coordinator) findUnavailable(keys spanSet, excluded *pb.ShardDescriptor) *pb.Error {
+func (coordinator *Coordinator) findUnavailable(keys keySet, excluded *pb.ShardDescriptor) *pb.Error {
 	if len(coordinator.isUnavailable) == 0 {
 		return nil
 	}
-	for _, span := range keys {
-		for _, segment := range coordinator.options.Routes.GetSegments(span) {
-			if shardID := segment.Route.GetShard().GetShardID(); coordinator.isUnavailable[shardID] && shardID != excluded.GetShardID() {
-				return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d did not answer an earlier prepare", shardID)
-			}
+	for key, isFound := keys.findFirstKey(keyspan.Span{}); isFound; {
+		segment := coordinator.options.Routes.FindSegment(key)
+		if shardID := segment.Route.GetShard().GetShardID(); coordinator.isUnavailable[shardID] && shardID != excluded.GetShardID() {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d did not answer an earlier prepare", shardID)
 		}
+		if segment.Span.IsUnbounded() {
+			break
+		}
+		key, isFound = keys.findFirstKey(keyspan.Span{Start: segment.Span.End})
 	}
 	return nil
 }

@@ -55,6 +55,9 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 	admission.unapplied.addID(id)
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddWrite(request)
+	if replica.leadership.batch.GetSize()-previousSize >= maxBatchBytes {
+		request = &pb.WriteRequest{Id: request.Id} // The answer needs no more, and applying may decode a second copy.
+	}
 	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
 }
 

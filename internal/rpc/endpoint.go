@@ -22,8 +22,6 @@ const (
 	headerBytes = 10
 	// noCallID marks a request that expects no response.
 	noCallID = 0
-	// maxRetainedBufferBytes bounds the encoding buffer that is kept between messages.
-	maxRetainedBufferBytes = 2 << 20
 )
 
 // Options configures an Endpoint.
@@ -175,7 +173,7 @@ func (endpoint *Endpoint) sendMessage(to identity.NodeID, channel transport.Chan
 	if _, err := body.MarshalToSizedBufferVT(buffer[headerBytes:]); err != nil {
 		panic(fmt.Sprintf("rpc: encode %T: %v", body, err))
 	}
-	if cap(buffer) <= maxRetainedBufferBytes {
+	if cap(buffer) <= transport.MaxCopiedBytes { // The transport may retain a larger one.
 		endpoint.buffer = buffer
 	}
 	return endpoint.options.Transport.Send(to, channel, buffer)

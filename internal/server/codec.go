@@ -35,13 +35,27 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	return nil, fmt.Errorf("cannot marshal a %T", value)
 }
 
+// encodedMessage receives a message that is decoded only once it has been admitted.
+type encodedMessage []byte
+
 // Unmarshal copies the message once. Its keys and values point into that copy.
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
-	switch message := value.(type) {
-	case generatedMessage:
-		return message.UnmarshalVTUnsafe(data.Materialize())
-	case proto.Message:
-		return proto.Unmarshal(data.Materialize(), message)
+	encoded := data.Materialize()
+	if message, isEncoded := value.(*encodedMessage); isEncoded {
+		*message = encoded
+		return nil
 	}
-	return fmt.Errorf("cannot unmarshal a %T", value)
+	message, isMessage := value.(proto.Message)
+	if !isMessage {
+		return fmt.Errorf("cannot unmarshal a %T", value)
+	}
+	if len(encoded) > maxUncountedBytes {
+		if _, failure := estimateDecodedBytes(message, encoded); failure != nil {
+			return failure
+		}
+	}
+	if generated, isGenerated := value.(generatedMessage); isGenerated {
+		return generated.UnmarshalVTUnsafe(encoded)
+	}
+	return proto.Unmarshal(encoded, message)
 }

@@ -71,7 +71,8 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster.",
 			time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
 	}
-	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.", float64(server.requestBudget.usedBytes.Load()))
+	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
+		float64(server.requestBudget.usedBytes.Load()+server.largeRequestBudget.usedBytes.Load()))
 	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.responseBudget.usedBytes.Load()))
 	if disk, err := osfs.New().GetDiskUsage(server.config.DataDirectory); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))

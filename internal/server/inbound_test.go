@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -68,7 +69,7 @@ func TestConcurrentLargeWritesAreNotAllBuffered(t *testing.T) {
 				firstReadBytes.CompareAndSwap(0, listener.readBytes.Load())
 				respond(&pb.Response{Write: &pb.WriteResponse{}})
 			})
-			server.requestBudget.limitBytes = 1 << 30 // The server has one slot, but refuses nothing.
+			server.largeRequestBudget.limitBytes = 1 << 30 // The server has one slot, but refuses nothing.
 			go func() { _ = server.grpcServer.Serve(listener) }()
 			var calls sync.WaitGroup
 			for range test.connectionCount {
@@ -89,4 +90,31 @@ func TestConcurrentLargeWritesAreNotAllBuffered(t *testing.T) {
 			require.Less(t, firstReadBytes.Load(), int64(callCount*write.SizeVT()/2), "bytes read before the first request was served")
 		})
 	}
+}
+
+func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
+	const connectionCount, partBytes = 32, 32 << 10
+	inbound := newInboundBudget(16 << 20)
+	require.NoError(t, inbound.acquireSlot(t.Context()))
+	var readers sync.WaitGroup
+	var readBytes atomic.Int64
+	var connections []*meteredConnection
+	for range connectionCount {
+		clientSocket, serverSocket := net.Pipe()
+		connection := newMeteredConnection(countingConnection{serverSocket, &readBytes}, inbound)
+		connections = append(connections, connection)
+		readers.Go(func() { _, _ = clientSocket.Write(make([]byte, 2*maxUnmeteredBytes)) })
+		readers.Go(func() {
+			for buffer, err := make([]byte, partBytes), error(nil); err == nil; {
+				_, err = connection.Read(buffer)
+			}
+		})
+	}
+	require.Eventually(t, func() bool { return inbound.waiterCount.Load() == connectionCount }, time.Minute, time.Millisecond)
+	require.LessOrEqual(t, readBytes.Load(), inbound.sharedBuffer.limitBytes+connectionCount*(minUnmeteredBytes+2*partBytes))
+	for _, connection := range connections {
+		require.NoError(t, connection.Close())
+	}
+	readers.Wait()
+	require.Zero(t, inbound.sharedBuffer.usedBytes.Load())
 }

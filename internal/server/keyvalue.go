@@ -18,20 +18,22 @@ func init() {
 type keyValueService struct {
 	pb.UnimplementedKeyValueServer
 	server *Server
+	// reserved is the charge of a large unary request, until serveUnary takes it. Each unary call has its own service.
+	reserved charge
 }
 
 func (service *keyValueService) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
-	response, err := service.server.serveUnary(ctx, &pb.Request{Write: request})
+	response, err := service.serveUnary(ctx, &pb.Request{Write: request})
 	return response.GetWrite(), err
 }
 
 func (service *keyValueService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
-	response, err := service.server.serveUnary(ctx, &pb.Request{Get: request})
+	response, err := service.serveUnary(ctx, &pb.Request{Get: request})
 	return response.GetGet(), err
 }
 
 func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
-	response, err := service.server.serveUnary(ctx, &pb.Request{Scan: request})
+	response, err := service.serveUnary(ctx, &pb.Request{Scan: request})
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +45,7 @@ func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanReques
 }
 
 func (service *keyValueService) GetTimestamp(ctx context.Context, request *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {
-	response, err := service.server.serveUnary(ctx, &pb.Request{GetTimestamp: request})
+	response, err := service.serveUnary(ctx, &pb.Request{GetTimestamp: request})
 	return response.GetGetTimestamp(), err
 }
 
@@ -75,9 +77,11 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 }
 
 // serveUnary runs one request of a gRPC caller. A failed request returns its *pb.Error.
-func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	server, reserved := service.server, service.reserved
+	service.reserved = charge{}
 	operation, startTime := getOperation(request), server.getUptime()
-	chargedBytes, failure := server.admitRequest(getCaller(ctx), request)
+	charged, failure := server.admitRequest(getCaller(ctx), request, reserved)
 	if failure != nil {
 		server.metrics.recordRequest(operation, failure, 0)
 		return nil, failure
@@ -85,7 +89,7 @@ func (server *Server) serveUnary(ctx context.Context, request *pb.Request) (*pb.
 	post := func(callback func()) { server.loop.PostRequests(1, callback) }
 	return postAndWait(ctx, post, func(done func(*pb.Response, *pb.Error)) {
 		server.serve(request, func(response *pb.Response) {
-			server.requestBudget.release(chargedBytes)
+			charged.release()
 			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
 			done(response, response.Error)
 		})

@@ -133,15 +133,15 @@ func (connection *prefixedConnection) Read(buffer []byte) (int, error) {
 // meters the connection.
 type routedCredentials struct {
 	credentials.TransportCredentials
-	slots chan struct{}
+	inbound *inboundBudget
 }
 
-func newRoutedCredentials(slots chan struct{}) routedCredentials {
-	return routedCredentials{insecure.NewCredentials(), slots}
+func newRoutedCredentials(inbound *inboundBudget) routedCredentials {
+	return routedCredentials{insecure.NewCredentials(), inbound}
 }
 
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	metered := newMeteredConnection(connection, routed.slots)
+	metered := newMeteredConnection(connection, routed.inbound)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		return metered, credentials.TLSInfo{State: secured.ConnectionState()}, nil
 	}

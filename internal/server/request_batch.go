@@ -10,24 +10,18 @@ import (
 
 // Protobuf field numbers and tags in kv.proto.
 const (
-	requestsField   = 1
-	tagWriteRequest = 3<<3 | byte(protowire.BytesType)
-	tagScanRequest  = 5<<3 | byte(protowire.BytesType)
+	requestsField                                                                = 1
+	requestTagField, requestGetField, requestScanField, requestGetTimestampField = 1, 4, 5, 6
+	tagWriteRequest                                                              = 3<<3 | byte(protowire.BytesType)
+	tagScanRequest                                                               = requestScanField<<3 | byte(protowire.BytesType)
 )
 
-// maxDecodedRequestCount divides a message of many small requests. Decoded and answered at once, they
-// would take about 40 times its size, outside every budget.
+// maxDecodedRequestCount divides a message of many small requests. Answered at once, they would take
+// about 40 times its size, outside every budget.
 const maxDecodedRequestCount = 4096
 
-// requestBatch is a RequestBatch that decodes the usual requests with one allocation each, so that
-// the loop finds their parts in adjacent cache lines.
-type requestBatch struct {
-	pb.RequestBatch
-	messageBytes int
-	// undecoded is the rest of the message.
-	undecoded []byte
-}
-
+// The usual requests are decoded with one allocation each, so that the loop finds their parts in
+// adjacent cache lines.
 type writeAllocation struct {
 	request   pb.Request
 	write     pb.WriteRequest
@@ -42,37 +36,44 @@ type scanAllocation struct {
 	span    pb.Span
 }
 
-func (batch *requestBatch) UnmarshalVTUnsafe(encoded []byte) error {
-	batch.messageBytes, batch.undecoded = len(encoded), encoded
-	return batch.decodeMore()
+// cutRequest splits the first request from an encoded RequestBatch. message is nil if there is none.
+func cutRequest(batch []byte) (message, rest []byte, err error) {
+	for len(batch) > 0 {
+		number, wireType, value, rest, err := cutField(batch)
+		switch {
+		case err != nil:
+			return nil, nil, fmt.Errorf("decode a request batch: %w", err)
+		case number != requestsField:
+			batch = rest
+		case wireType != protowire.BytesType:
+			return nil, nil, fmt.Errorf("decode a request batch: requests has wire type %d, expected %d", wireType, protowire.BytesType)
+		default:
+			return value, rest, nil
+		}
+	}
+	return nil, nil, nil
 }
 
-// decodeMore moves up to maxDecodedRequestCount requests from undecoded to Requests.
-func (batch *requestBatch) decodeMore() error {
-	for len(batch.undecoded) > 0 && len(batch.Requests) < maxDecodedRequestCount {
-		number, wireType, length := protowire.ConsumeField(batch.undecoded)
-		if length < 0 {
-			return fmt.Errorf("decode a request batch: %w", protowire.ParseError(length))
-		}
-		field := batch.undecoded[:length]
-		if batch.undecoded = batch.undecoded[length:]; number != requestsField {
-			continue
-		}
-		if wireType != protowire.BytesType {
-			return fmt.Errorf("decode a request batch: requests has wire type %d, expected %d", wireType, protowire.BytesType)
-		}
-		_, _, tagBytes := protowire.ConsumeTag(field)
-		message, _ := protowire.ConsumeBytes(field[tagBytes:])
-		request, err := decodeRequest(message)
+// decodeEnvelope returns the tag and the kind of a request that is refused before it is decoded.
+func decodeEnvelope(message []byte) (tag uint64, kind operation, err error) {
+	kind = operationWrite
+	for len(message) > 0 {
+		number, _, value, rest, err := cutField(message)
 		if err != nil {
-			return err
+			return 0, 0, fmt.Errorf("decode a request: %w", err)
 		}
-		batch.Requests = append(batch.Requests, request)
+		switch message = rest; number {
+		case requestTagField:
+			tag, _ = protowire.ConsumeVarint(value)
+		case requestGetField:
+			kind = operationGet
+		case requestScanField:
+			kind = operationScan
+		case requestGetTimestampField:
+			kind = operationGetTimestamp
+		}
 	}
-	if len(batch.undecoded) == 0 {
-		batch.undecoded = nil // An idle stream does not retain its last message.
-	}
-	return nil
+	return tag, kind, nil
 }
 
 // decodeRequest gives the generated decoder the messages that it will need, if message begins with

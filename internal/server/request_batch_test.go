@@ -9,6 +9,21 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
+func decodeBatch(encoded []byte) (*pb.RequestBatch, error) {
+	batch := &pb.RequestBatch{}
+	for {
+		message, rest, err := cutRequest(encoded)
+		if message == nil {
+			return batch, err
+		}
+		request, err := decodeRequest(message)
+		if err != nil {
+			return nil, err
+		}
+		batch.Requests, encoded = append(batch.Requests, request), rest
+	}
+}
+
 func FuzzRequestBatchEqualsTheGeneratedDecoding(f *testing.F) {
 	mutations := []*pb.Mutation{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("b"), Delete: true}, {Key: []byte("c")}}
 	encoded, err := proto.Marshal(&pb.RequestBatch{Requests: []*pb.Request{
@@ -26,28 +41,19 @@ func FuzzRequestBatchEqualsTheGeneratedDecoding(f *testing.F) {
 	f.Add(encoded[:len(encoded)/2])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		var expected pb.RequestBatch
-		var actual requestBatch
-		if len(encoded) > 2*maxDecodedRequestCount {
-			t.Skip("the batch may be decoded in parts")
-		}
+		actual, err := decodeBatch(encoded)
 		if expected.UnmarshalVT(encoded) != nil {
-			require.Error(t, actual.UnmarshalVTUnsafe(encoded))
-		} else if actual.UnmarshalVTUnsafe(encoded) == nil {
-			require.True(t, proto.Equal(&pb.RequestBatch{Requests: expected.Requests}, &actual.RequestBatch))
+			require.Error(t, err)
+		} else if err == nil {
+			require.True(t, proto.Equal(&pb.RequestBatch{Requests: expected.Requests}, actual))
 		} else if proto.Unmarshal(encoded, &expected) == nil { // The generated decoder accepts some malformed unknown fields.
 			t.Fatal("a valid batch was refused")
 		}
 	})
 }
 
-func TestManyRequestsAreDecodedInPartsAndAllAnswered(t *testing.T) {
+func TestManyRequestsAreAllAnswered(t *testing.T) {
 	const requestCount = 3*maxDecodedRequestCount + 1
-	encoded, err := newGetBatch(requestCount).MarshalVT()
-	require.NoError(t, err)
-	var batch requestBatch
-	require.NoError(t, batch.UnmarshalVTUnsafe(encoded))
-	require.Equal(t, maxDecodedRequestCount, len(batch.Requests))
-
 	_, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
 	stream, err := client.Stream(t.Context())
 	require.NoError(t, err)

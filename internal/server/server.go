@@ -73,10 +73,10 @@ type Server struct {
 	grpcServer   *grpc.Server
 	framedServer *framedServer
 
-	requestBudget, responseBudget byteBudget
-	inboundSlots                  chan struct{}
-	unflushedStreams              streamSet
-	metrics                       *metrics
+	requestBudget, largeRequestBudget, responseBudget byteBudget
+	inbound                                           *inboundBudget
+	unflushedStreams                                  streamSet
+	metrics                                           *metrics
 }
 
 var services []func(*Server)
@@ -88,6 +88,16 @@ func registerService(register func(*Server)) { services = append(services, regis
 // minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
 const minHugePageMemoryBytes = 1 << 30
 
+// getRuntimeLimit returns the Go memory limit of a node. The resident part of the executable is outside
+// that limit, and the heap passes it by what is allocated during a collection.
+func getRuntimeLimit(memoryBytes int64) int64 {
+	const executableBytes, smallNodeBytes, maxHeadroomBytes = 24 << 20, 128 << 20, 256 << 20
+	if memoryBytes <= smallNodeBytes { // A lower limit would approach the sum of the budgets.
+		return memoryBytes - memoryBytes*executableBytes/smallNodeBytes
+	}
+	return memoryBytes - executableBytes - min((memoryBytes-smallNodeBytes)/12, maxHeadroomBytes)
+}
+
 // Run serves until ctx ends, and then drains the node. It returns early if the node fails.
 // config is valid.
 func Run(ctx context.Context, config Config) error {
@@ -96,14 +106,11 @@ func Run(ctx context.Context, config Config) error {
 		go osenv.StabilizeHeapGoal(ctx)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		// The resident part of the executable is outside the runtime's limit.
-		debug.SetMemoryLimit(config.MemoryBytes - min(config.MemoryBytes/8, 32<<20))
+		debug.SetMemoryLimit(getRuntimeLimit(config.MemoryBytes))
 	}
 	osenv.RaiseTimerSlack()
 	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
-	server.requestBudget.limitBytes = config.MemoryBytes / budgetShare
-	server.responseBudget.limitBytes = config.MemoryBytes / budgetShare
-	server.inboundSlots = newInboundSlots(server.requestBudget.limitBytes)
+	server.setBudgets(config.MemoryBytes / budgetShare)
 	server.metrics = newMetrics(server)
 	server.setStartupReason("it is looking for its cluster")
 	ctx, server.fail = context.WithCancelCause(ctx)
@@ -136,6 +143,12 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
+func (server *Server) setBudgets(budgetBytes int64) {
+	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
+	server.largeRequestBudget.limitBytes = max(budgetBytes/2, 1)
+	server.inbound = newInboundBudget(budgetBytes)
+}
+
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
 	peerListener, clientListener := transport.SplitListener(listener)
 	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
@@ -147,7 +160,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	defer server.framedServer.stopAfter(0)
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.inboundSlots)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.inbound)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
 	pb.RegisterFormationServer(startupServer, &formationService{server: server})
@@ -270,7 +283,7 @@ func (server *Server) newGRPCServer() *grpc.Server {
 	// Workers keep their stacks, which a new goroutine for each unary call would have to grow.
 	const workerCount = 256
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newRoutedCredentials(server.inboundSlots)),
+		grpc.Creds(newRoutedCredentials(server.inbound)),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(bufferpool.Shared),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),

@@ -37,6 +37,8 @@ type clientStream struct {
 	server    *Server
 	transport streamTransport
 	caller    Caller
+	// lastAdmittedCount belongs to the receiver, and sizes its next list.
+	lastAdmittedCount int
 
 	mutex sync.Mutex
 	// canSend wakes the sender, and canReceive the receiver.
@@ -48,7 +50,7 @@ type clientStream struct {
 	queuedRowBytes int64
 	// sendStartTime is when the sender took the responses that it is sending, or zero.
 	sendStartTime time.Duration
-	// unansweredCount is the number of received requests that have no response yet.
+	// unansweredCount is the number of received requests that have no response yet. It is exact once the receiver has ended.
 	unansweredCount int
 	// receiveError is io.EOF once the client has sent its last request.
 	receiveError error
@@ -72,54 +74,113 @@ func (server *Server) serveStream(transport streamTransport, caller Caller) erro
 	return stream.sendResponses()
 }
 
+// admittedRequest waits for the loop.
+type admittedRequest struct {
+	request *pb.Request
+	respond func(*pb.Response)
+}
+
 func (stream *clientStream) receiveRequests() error {
-	type admittedRequest struct {
-		request *pb.Request
-		respond func(*pb.Response)
-	}
-	server := stream.server
-	var batch requestBatch
-	for {
-		var err error
-		if batch.undecoded == nil {
-			err = stream.transport.receiveBatch(&batch)
-		} else {
-			err = batch.decodeMore()
-		}
+	for stream.waitForSender() {
+		batch, finishMessage, err := stream.transport.receiveBatch()
 		if err != nil {
 			return err
 		}
-		stream.mutex.Lock()
-		for stream.queuedCount >= maxUnsentResponseCount && !stream.isClosed {
-			stream.canReceive.Wait()
-		}
-		if stream.unansweredCount += len(batch.Requests); stream.isClosed {
-			batch.undecoded = nil
-		}
-		stream.mutex.Unlock()
-
-		startTime := server.getUptime()
-		admitted := make([]admittedRequest, 0, len(batch.Requests))
-		for _, request := range batch.Requests {
-			call := streamCall{tag: request.Tag, startTime: startTime, operation: getOperation(request), isDirect: request.Direct}
-			chargedBytes, failure := server.admitRequest(stream.caller, request)
-			if failure != nil {
-				stream.queueResponse(call, &pb.Response{Error: failure})
-				continue
+		deadline := stream.server.getUptime() + maxBudgetWait
+		for err == nil && len(batch) > 0 {
+			if batch, err = stream.admitRequests(batch, deadline); len(batch) > 0 && stream.isSenderBehind() {
+				finishMessage() // A client that does not read may hold no slot.
+				if finishMessage = func() {}; !stream.waitForSender() {
+					return nil
+				}
 			}
-			admitted = append(admitted, admittedRequest{request, func(response *pb.Response) {
-				server.requestBudget.release(chargedBytes)
-				stream.queueResponse(call, response)
-			}})
 		}
-		clear(batch.Requests)
-		batch.RequestBatch = pb.RequestBatch{Requests: batch.Requests[:0]}
-		server.loop.PostRequests(len(admitted), func() {
-			for _, entry := range admitted {
-				server.serve(entry.request, entry.respond)
-			}
-		})
+		if finishMessage(); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (stream *clientStream) isSenderBehind() bool {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	return stream.queuedCount >= maxUnsentResponseCount || stream.isClosed
+}
+
+// waitForSender waits while too many responses are unsent, and reports whether the stream is open.
+func (stream *clientStream) waitForSender() bool {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	for stream.queuedCount >= maxUnsentResponseCount && !stream.isClosed {
+		stream.canReceive.Wait()
+	}
+	return !stream.isClosed
+}
+
+// admitRequests posts or refuses the first requests of an encoded batch, and returns the rest. Each is
+// charged before the next is decoded. Only the first may wait for memory, until the uptime deadline.
+func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) (rest []byte, err error) {
+	server, startTime := stream.server, stream.server.getUptime()
+	admitted, count := make([]admittedRequest, 0, stream.lastAdmittedCount+stream.lastAdmittedCount/4+1), 0
+	for ; len(batch) > 0 && count < maxDecodedRequestCount; count++ {
+		var message []byte
+		if message, rest, err = cutRequest(batch); message == nil {
+			batch = nil
+			break
+		}
+		if count > 0 && len(message) > maxUncountedBytes && isLargeRequest(message) {
+			break
+		}
+		if admitted, err = stream.admitMessage(admitted, message, startTime, deadline); err != nil {
+			break
+		}
+		batch = rest
+	}
+	stream.mutex.Lock()
+	stream.unansweredCount += count
+	stream.mutex.Unlock()
+	stream.lastAdmittedCount = len(admitted)
+	posted := admitted
+	server.loop.PostRequests(len(posted), func() {
+		for _, entry := range posted {
+			server.serve(entry.request, entry.respond)
+		}
+	})
+	return batch, err
+}
+
+// isLargeRequest reports whether reserveMemory may wait for an encoded Request.
+func isLargeRequest(message []byte) bool {
+	byteCount, _ := estimateDecodedBytes((*pb.Request)(nil), message)
+	return byteCount > maxSmallRequestBytes
+}
+
+// admitMessage appends an encoded request to admitted, or answers it with its refusal. It fails if message is malformed.
+func (stream *clientStream) admitMessage(admitted []admittedRequest, message []byte, startTime, deadline time.Duration) ([]admittedRequest, error) {
+	reserved, failure := stream.server.reserveMemory((*pb.Request)(nil), message, deadline)
+	if failure != nil {
+		tag, kind, err := decodeEnvelope(message)
+		if err == nil {
+			stream.queueResponse(streamCall{tag: tag, startTime: startTime, operation: kind}, &pb.Response{Error: failure})
+		}
+		return admitted, err
+	}
+	request, err := decodeRequest(message)
+	if err != nil {
+		reserved.release()
+		return admitted, err
+	}
+	call := streamCall{tag: request.Tag, startTime: startTime, operation: getOperation(request), isDirect: request.Direct}
+	charged, failure := stream.server.admitRequest(stream.caller, request, reserved)
+	if failure != nil {
+		stream.queueResponse(call, &pb.Response{Error: failure})
+		return admitted, nil
+	}
+	return append(admitted, admittedRequest{request, func(response *pb.Response) {
+		charged.release()
+		stream.queueResponse(call, response)
+	}}), nil
 }
 
 // queueResponse may run on any goroutine, and never blocks.

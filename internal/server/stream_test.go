@@ -22,8 +22,8 @@ func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, 
 	require.NoError(t, err)
 	go loop.Run()
 	t.Cleanup(loop.Stop)
-	server := &Server{loop: loop, serve: serve, inboundSlots: newInboundSlots(budgetBytes), startTime: time.Now()}
-	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
+	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
+	server.setBudgets(budgetBytes)
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
 	server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -56,7 +56,8 @@ func receiveAll(t *testing.T, stream pb.KeyValue_StreamClient) map[uint64]pb.Err
 		}
 		require.NoError(t, err)
 		for _, response := range batch.Responses {
-			require.NotContains(t, codes, response.Tag)
+			_, isRepeated := codes[response.Tag]
+			require.False(t, isRepeated, "tag %d", response.Tag)
 			codes[response.Tag] = response.Error.GetCode()
 		}
 	}
@@ -72,7 +73,7 @@ func countCodes(codes map[uint64]pb.ErrorCode) map[pb.ErrorCode]int {
 
 func requireEmptyBudgets(t *testing.T, server *Server) {
 	require.Eventually(t, func() bool {
-		return server.requestBudget.usedBytes.Load() == 0 && server.responseBudget.usedBytes.Load() == 0
+		return server.requestBudget.usedBytes.Load() == 0 && server.responseBudget.usedBytes.Load() == 0 && server.largeRequestBudget.usedBytes.Load() == 0
 	}, time.Minute, time.Millisecond)
 }
 

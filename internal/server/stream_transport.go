@@ -3,8 +3,11 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,16 +19,17 @@ import (
 )
 
 const (
-	// A framed connection is closed when a response takes sendTimeout, or when a request that holds a
-	// slot takes largeReceiveTimeout more than its size allows for.
+	// A framed connection is closed when a response takes sendTimeout, or when a request above
+	// minUnmeteredBytes takes largeReceiveTimeout more than its size allows for.
 	sendTimeout, largeReceiveTimeout = time.Minute, 10 * time.Second
-	// maxUnslottedBytes is the largest framed message that is read without a slot.
+	// maxUnslottedBytes is the largest framed message that can be read without a slot.
 	maxUnslottedBytes = 2 << 20
 )
 
 // streamTransport carries the batches of a clientStream. Its receiver ends when the stream has ended.
 type streamTransport interface {
-	receiveBatch(*requestBatch) error
+	// receiveBatch returns an encoded RequestBatch. It counts as inbound until the caller calls finish, once.
+	receiveBatch() (batch []byte, finish func(), err error)
 	// sendBatch frees the message.
 	sendBatch(mem.BufferSlice) error
 }
@@ -37,10 +41,13 @@ func (service *keyValueService) Stream(stream grpc.BidiStreamingServer[pb.Reques
 	return service.server.serveStream(grpcTransport{stream}, getCaller(stream.Context()))
 }
 
-func (transport grpcTransport) receiveBatch(batch *requestBatch) error {
-	err := transport.RecvMsg(batch)
-	getConnection(transport.Context()).recordMessage(batch.messageBytes)
-	return err
+func (transport grpcTransport) receiveBatch() ([]byte, func(), error) {
+	var batch encodedMessage
+	if err := transport.RecvMsg(&batch); err != nil {
+		return nil, nil, err
+	}
+	length := len(batch)
+	return batch, func() { getConnection(transport.Context()).recordMessage(length) }, nil
 }
 
 func (transport grpcTransport) sendBatch(message mem.BufferSlice) error {
@@ -50,7 +57,7 @@ func (transport grpcTransport) sendBatch(message mem.BufferSlice) error {
 type framedTransport struct {
 	*framed.Connection
 	lifetime context.Context
-	slots    chan struct{}
+	inbound  *inboundBudget
 }
 
 // framedServer serves the stream without gRPC.
@@ -95,34 +102,71 @@ func (server *Server) serveFramed(ctx context.Context, socket net.Conn) {
 	} else {
 		refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", server.describeStartup())
 	}
-	transport := framedTransport{framed.NewConnection(socket), ctx, server.inboundSlots}
+	transport := framedTransport{framed.NewConnection(socket), ctx, server.inbound}
 	if transport.SendGreeting(refusal) == nil && refusal == nil {
 		_ = server.serveStream(transport, caller) // The client learns of an error when the connection closes.
 	}
 }
 
-func (transport framedTransport) receiveBatch(batch *requestBatch) error {
+func (transport framedTransport) receiveBatch() (batch []byte, finish func(), err error) {
 	length, err := transport.ReadLength()
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	if length > maxUnslottedBytes {
-		select {
-		case transport.slots <- struct{}{}:
-		case <-transport.lifetime.Done():
-			return transport.lifetime.Err()
+	if length <= minUnmeteredBytes {
+		batch = make([]byte, length)
+		return batch, func() {}, transport.ReadBody(batch)
+	}
+	inbound, read := transport.inbound, transport.ReadBody
+	if length <= maxUnslottedBytes && inbound.sharedBuffer.tryAcquire(int64(length)) {
+		finish = charge{&inbound.sharedBuffer, int64(length)}.release
+	} else if err := inbound.acquireSlot(transport.lifetime); err != nil {
+		return nil, nil, err
+	} else {
+		finish, read = inbound.releaseSlot, transport.readWithSlot
+	}
+	_ = transport.SetReadDeadline(time.Now().Add(largeReceiveTimeout + routing.GetTransferTime(length))) // ReadBody reports a closed connection.
+	defer func() { _ = transport.SetReadDeadline(time.Time{}) }()
+	batch = make([]byte, length)
+	if err := read(batch); err != nil {
+		finish()
+		return nil, nil, err
+	}
+	return batch, finish, nil
+}
+
+// readWithSlot fills body. It fails if minSlotBytes take over slotInterval while another connection waits
+// for a slot.
+func (transport framedTransport) readWithSlot(body []byte) error {
+	const checkInterval = slotInterval / 10
+	var receivedBytes atomic.Int64
+	ctx, cancel := context.WithCancel(transport.lifetime)
+	var watchdog sync.WaitGroup
+	defer watchdog.Wait()
+	defer cancel()
+	watchdog.Go(func() {
+		// Counting checks instead of time ignores a pause of this process.
+		for lastBytes, stallTime := int64(0), time.Duration(0); ; stallTime += checkInterval {
+			if currentBytes := receivedBytes.Load(); currentBytes != lastBytes {
+				lastBytes, stallTime = currentBytes, 0
+			} else if stallTime >= slotInterval && transport.inbound.waiterCount.Load() > 0 {
+				_ = transport.SetReadDeadline(time.Now()) // This fails only on a closed connection.
+				return
+			}
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(checkInterval):
+			}
 		}
-		_ = transport.SetReadDeadline(time.Now().Add(largeReceiveTimeout + routing.GetTransferTime(length))) // ReadBody reports a closed connection.
-		defer func() {
-			<-transport.slots
-			_ = transport.SetReadDeadline(time.Time{})
-		}()
+	})
+	for part := range slices.Chunk(body, minSlotBytes) {
+		if err := transport.ReadBody(part); err != nil {
+			return fmt.Errorf("receive a message of %d bytes, after %d: %w", len(body), receivedBytes.Load(), err)
+		}
+		receivedBytes.Add(int64(len(part)))
 	}
-	encoded := make([]byte, length)
-	if err := transport.ReadBody(encoded); err != nil {
-		return err
-	}
-	return batch.UnmarshalVTUnsafe(encoded)
+	return nil
 }
 
 func (transport framedTransport) sendBatch(message mem.BufferSlice) error {

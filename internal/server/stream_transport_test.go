@@ -2,6 +2,7 @@ package server
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -65,18 +66,76 @@ func TestInvalidFramedMessageClosesTheConnection(t *testing.T) {
 
 func TestLargeFramedMessageWaitsForASlot(t *testing.T) {
 	server, connect := startFramedTest(t)
-	stalled, err := connect()
+	require.NoError(t, server.inbound.acquireSlot(t.Context()))
+	connection, err := connect()
 	require.NoError(t, err)
-	_, err = stalled.Write(binary.BigEndian.AppendUint32(nil, pb.MaxMessageBytes))
+	require.NoError(t, exchangeWrite(connection, 1<<20))
+	result := make(chan error, 1)
+	go func() { result <- exchangeWrite(connection, pb.MaxValueBytes) }()
+	require.Eventually(t, func() bool { return server.inbound.waiterCount.Load() == 1 }, time.Minute, time.Millisecond)
+	require.Empty(t, result)
+	server.inbound.releaseSlot()
+	require.NoError(t, <-result)
+}
+
+// startPartialMessage sends the first bytes of a message, and waits until it holds the slot.
+func startPartialMessage(t *testing.T, server *Server, connection *framed.Connection, length, sentBytes int) {
+	_, err := connection.Write(append(binary.BigEndian.AppendUint32(nil, uint32(length)), make([]byte, sentBytes)...))
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return len(server.inboundSlots) == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return len(server.inbound.slots) == 1 }, time.Minute, time.Millisecond)
+}
+
+// deadlineIgnorer ignores the read deadlines that lie in the future.
+type deadlineIgnorer struct{ net.Conn }
+
+func (connection deadlineIgnorer) SetReadDeadline(deadline time.Time) error {
+	if deadline.After(time.Now()) {
+		return nil
+	}
+	return connection.Conn.SetReadDeadline(deadline)
+}
+
+func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
+	server, connect := startFramedTest(t)
+	// The timeout of the whole message never ends this connection.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	clientSocket, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer clientSocket.Close()
+	serverSocket, err := listener.Accept()
+	require.NoError(t, err)
+	go server.serveFramed(t.Context(), deadlineIgnorer{serverSocket})
+	stalled := framed.NewConnection(clientSocket)
+	require.NoError(t, stalled.ReadGreeting())
+	startPartialMessage(t, server, stalled, pb.MaxMessageBytes, 3*minSlotBytes/2)
+
+	// A pause is harmless while nobody waits.
+	time.Sleep(slotInterval * 3 / 2)
+	require.Len(t, server.inbound.slots, 1)
 
 	other, err := connect()
 	require.NoError(t, err)
-	require.NoError(t, exchangeWrite(other, 1<<20))
-	result := make(chan error, 1)
-	go func() { result <- exchangeWrite(other, pb.MaxValueBytes) }()
-	require.Never(t, func() bool { return len(result) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
-	require.NoError(t, stalled.Close())
-	require.NoError(t, <-result)
+	require.NoError(t, other.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, exchangeWrite(other, pb.MaxValueBytes))
+	_, err = stalled.ReadLength()
+	require.Error(t, err)
+	requireEmptyBudgets(t, server)
+}
+
+func TestFramedMessageNeedsASlotOnceTheSharedBufferIsFull(t *testing.T) {
+	server, connect := startFramedTest(t)
+	first, err := connect()
+	require.NoError(t, err)
+	_, err = first.Write(binary.BigEndian.AppendUint32(nil, maxUnslottedBytes))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return server.inbound.sharedBuffer.usedBytes.Load() == maxUnslottedBytes }, time.Minute, time.Millisecond)
+	second, err := connect()
+	require.NoError(t, err)
+	startPartialMessage(t, server, second, maxUnslottedBytes, 0)
+	require.NoError(t, errors.Join(first.Close(), second.Close()))
+	require.Eventually(t, func() bool {
+		return len(server.inbound.slots) == 0 && server.inbound.sharedBuffer.usedBytes.Load() == 0
+	}, time.Minute, time.Millisecond)
 }

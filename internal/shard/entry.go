@@ -30,6 +30,8 @@ const (
 
 	// maxRetainedBufferBytes bounds the memory that an idle EntryBuilder holds.
 	maxRetainedBufferBytes = 64 << 10
+	// A write with more mutations is sized first, because growing the buffer for each would copy it repeatedly.
+	maxUnsizedMutationCount = 2
 )
 
 // EntryHeader summarizes a log entry. Command i has the timestamp FirstTimestamp+i.
@@ -47,9 +49,10 @@ type EntryHeader struct {
 
 // EntryBuilder encodes commands into the data of one log entry. The zero value is empty.
 type EntryBuilder struct {
-	commands []byte
-	count    int
-	flags    byte
+	// data is empty, or has space for the entry's header and then the commands.
+	data  []byte
+	count int
+	flags byte
 	// highestReferenced is the highest timestamp that a command must be stamped above.
 	highestReferenced hlc.Timestamp
 }
@@ -61,8 +64,11 @@ func (builder *EntryBuilder) AddWrite(request *pb.WriteRequest) {
 		return
 	}
 	start := builder.beginCommand(encodingPlainWrite, 0)
-	builder.commands = appendPlainWrite(builder.commands, request)
-	binary.LittleEndian.PutUint32(builder.commands[start-4:], uint32(len(builder.commands)-start))
+	if len(request.Mutations) > maxUnsizedMutationCount {
+		builder.data = slices.Grow(builder.data, getPlainWriteBytes(request))
+	}
+	builder.data = appendPlainWrite(builder.data, request)
+	binary.LittleEndian.PutUint32(builder.data[start-4:], uint32(len(builder.data)-start))
 }
 
 // AddCommand appends command. A Split or ChangeReplicas must be the only command of its entry.
@@ -79,8 +85,8 @@ func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
 	builder.highestReferenced = max(builder.highestReferenced, getReferencedTimestamp(command))
 	size := command.SizeVT()
 	start := builder.beginCommand(encodingProtobuf, size)
-	builder.commands = slices.Grow(builder.commands, size)[:start+size]
-	if _, err := command.MarshalToSizedBufferVT(builder.commands[start:]); err != nil {
+	builder.data = slices.Grow(builder.data, size)[:start+size]
+	if _, err := command.MarshalToSizedBufferVT(builder.data[start:]); err != nil {
 		panic(fmt.Sprintf("encode command %T: %v", command.Kind, err))
 	}
 }
@@ -90,8 +96,11 @@ func (builder *EntryBuilder) beginCommand(encoding byte, size int) int {
 	if builder.count++; builder.count > 1 && builder.flags&flagChangesDescriptor != 0 {
 		panic(fmt.Sprintf("an entry that changes the descriptor has %d commands, expected 1", builder.count))
 	}
-	builder.commands = binary.LittleEndian.AppendUint32(append(builder.commands, encoding), uint32(size))
-	return len(builder.commands)
+	if len(builder.data) == 0 {
+		builder.data = append(builder.data, make([]byte, entryHeaderBytes)...)
+	}
+	builder.data = binary.LittleEndian.AppendUint32(append(builder.data, encoding), uint32(size))
+	return len(builder.data)
 }
 
 // ChangesDescriptor reports whether command is a Split or ChangeReplicas.
@@ -121,7 +130,7 @@ func getReferencedTimestamp(command *shardpb.Command) hlc.Timestamp {
 func (builder *EntryBuilder) GetCount() int { return builder.count }
 
 // GetSize returns the size of the commands in bytes.
-func (builder *EntryBuilder) GetSize() int { return len(builder.commands) }
+func (builder *EntryBuilder) GetSize() int { return max(len(builder.data)-entryHeaderBytes, 0) }
 
 // GetMinTimestamp returns the lowest first timestamp that the commands permit. The entry must also
 // be stamped above every earlier entry.
@@ -136,15 +145,20 @@ func (builder *EntryBuilder) Finish(first hlc.Timestamp) []byte {
 	header := append(make([]byte, 0, entryHeaderBytes), entryFormatVersion, builder.flags)
 	header = binary.LittleEndian.AppendUint32(header, uint32(builder.count))
 	header = binary.LittleEndian.AppendUint64(header, uint64(first))
-	data, commandBytes := compressEntry(header, builder.commands), len(builder.commands)
-	if data == nil {
-		data = slices.Concat(header, builder.commands)
+	buffer := builder.data
+	*builder = EntryBuilder{}
+	if len(buffer) > maxCompressedEntryBytes+entryHeaderBytes { // The entry takes a large buffer instead of a copy.
+		copy(buffer, header)
+		return buffer
 	}
-	*builder = EntryBuilder{commands: builder.commands[:0]}
-	if cap(builder.commands) > maxRetainedBufferBytes && commandBytes < cap(builder.commands)/8 {
-		builder.commands = nil
+	commands := buffer[min(entryHeaderBytes, len(buffer)):]
+	if cap(buffer) <= maxRetainedBufferBytes || len(commands) >= cap(buffer)/8 {
+		builder.data = buffer[:0]
 	}
-	return data
+	if data := compressEntry(header, commands); data != nil {
+		return data
+	}
+	return slices.Concat(header, commands)
 }
 
 // ReadEntryHeader decodes the header of entry. It is zero for an entry that Raft itself created.

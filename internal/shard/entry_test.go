@@ -109,6 +109,26 @@ func TestCompressedEntry(t *testing.T) {
 	}
 }
 
+func TestLargeEntryIsEncodedWithoutACopy(t *testing.T) {
+	write := &pb.WriteRequest{Id: goldenWrites[0].Id, HomePosition: 1}
+	for index := range 1 << 14 {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: []byte{byte(index >> 8), byte(index)}, Value: make([]byte, 1+index%300)})
+	}
+	require.GreaterOrEqual(t, getPlainWriteBytes(write), len(appendPlainWrite(nil, write)))
+	var builder EntryBuilder
+	builder.AddWrite(write)
+	buffer := builder.data
+	data := builder.Finish(10)
+	require.True(t, &buffer[0] == &data[0])
+	require.Less(t, cap(data), len(data)+len(data)/100)
+
+	builder.AddWrite(goldenWrites[0]) // This must not overwrite the first entry.
+	header, commands, err := DecodeEntry(makeEntry(0, data))
+	require.NoError(t, err)
+	require.EqualValues(t, 10, header.FirstTimestamp)
+	require.True(t, proto.Equal(write, commands[0].GetWrite()))
+}
+
 func TestApplyRefusesWhatItCannotInterpret(t *testing.T) {
 	golden := decodeHex(t, goldenEntry)
 	for expected, entries := range map[string][]*raftpb.Entry{

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/tombstone"
@@ -24,6 +26,15 @@ type plainWrite struct {
 type mutation struct {
 	key, value []byte
 	isDelete   bool
+}
+
+// getPlainWriteBytes returns at least the number of bytes that appendPlainWrite appends.
+func getPlainWriteBytes(request *pb.WriteRequest) int {
+	size := 17 + 3*binary.MaxVarintLen64
+	for _, mutation := range request.Mutations {
+		size += protowire.SizeBytes(len(mutation.Key)) + protowire.SizeBytes(len(mutation.Value)+1) - 1
+	}
+	return size
 }
 
 func appendPlainWrite(buffer []byte, request *pb.WriteRequest) []byte {

@@ -25,6 +25,9 @@ const (
 	checksumBytes     = 4
 	blockTrailerBytes = 1 + checksumBytes
 
+	// maxReusedBytes bounds the buffers that a reader reuses. Only a block with a large value needs more.
+	maxReusedBytes = 2 * bulkWindowBytes
+
 	blockHandleBytes = 12
 	filterBitsPerKey = 10
 
@@ -74,6 +77,7 @@ func appendChecksum(destination []byte, start int, offset int64) []byte {
 }
 
 // decodeStoredBlock verifies stored and returns its records, in destination if they fit.
+// decodeStoredBlock reuses destination. The result of a raw block above maxReusedBytes aliases stored instead.
 func decodeStoredBlock(destination, stored []byte, offset int64) ([]byte, error) {
 	checked := stored[:len(stored)-checksumBytes]
 	expected, actual := binary.LittleEndian.Uint32(stored[len(checked):]), crc32.Update(uint32(offset), checksumTable, checked)
@@ -82,6 +86,9 @@ func decodeStoredBlock(destination, stored []byte, offset int64) ([]byte, error)
 	}
 	switch payload, encoding := checked[:len(checked)-1], checked[len(checked)-1]; encoding {
 	case encodingRaw:
+		if len(stored) > maxReusedBytes {
+			return payload, nil
+		}
 		return append(destination[:0], payload...), nil
 	case encodingMinLZ:
 		return minlz.Decode(destination[:0], payload)

@@ -196,10 +196,15 @@ func (cursor *Cursor) selectCachedChild() bool {
 	return child != nil
 }
 
-// Close drops the cursor's references, and keeps its buffers for the next Open.
+// Close drops the cursor's references, and keeps its small buffers for the next Open.
 func (cursor *Cursor) Close() {
 	clear(cursor.path[:cap(cursor.path)])
-	cursor.path, cursor.reader.window, cursor.bulkReader.window = cursor.path[:0], cursor.reader.window[:0], cursor.bulkReader.window[:0]
+	cursor.path = cursor.path[:0]
+	cursor.reader.resetWindow()
+	cursor.bulkReader.resetWindow()
+	if cursor.bulkBlock != nil && cap(cursor.bulkBlock.data) > maxReusedBytes {
+		cursor.bulkBlock = nil
+	}
 	cursor.leaf, cursor.entry.Key, cursor.entry.Value, cursor.table, cursor.err = blockRange{}, nil, nil, nil, nil
 	cursor.hiddenCutoff, cursor.hiddenInterval, cursor.span, cursor.descent = 0, keyspan.Span{}, keyspan.Span{}, descent{}
 	cursor.readaheadCount, cursor.requestedCount = 0, 0

@@ -164,6 +164,13 @@ type blockReader struct {
 	offsets      []uint32
 }
 
+// resetWindow empties the window. It drops a large one, which a block may alias.
+func (reader *blockReader) resetWindow() {
+	if reader.window = reader.window[:0]; cap(reader.window) > maxReusedBytes {
+		reader.window = nil
+	}
+}
+
 // fillBlock decodes a block into destination, whose data it reuses. If the block is outside the
 // window, it reads at least windowBytes. destination.offsets is valid until the next call.
 func (reader *blockReader) fillBlock(destination *block, table *Table, handle blockHandle, isIndex bool, windowBytes int64) (err error) {
@@ -172,9 +179,10 @@ func (reader *blockReader) fillBlock(destination *block, table *Table, handle bl
 	}
 	if handle.offset < reader.windowOffset || handle.offset+handle.length > reader.windowOffset+int64(len(reader.window)) {
 		length := int(min(max(handle.length, windowBytes), table.FileBytes-handle.offset))
-		reader.window, reader.windowOffset = slices.Grow(reader.window[:0], length)[:length], handle.offset
+		reader.resetWindow()
+		reader.window, reader.windowOffset = slices.Grow(reader.window, length)[:length], handle.offset
 		if err := table.store.files.readAt(table.Number, reader.window, handle.offset); err != nil {
-			reader.window = reader.window[:0]
+			reader.resetWindow()
 			return err
 		}
 	}

@@ -215,3 +215,31 @@ func FuzzTable(f *testing.F) {
 		}
 	})
 }
+
+func TestCursorHoldsALargeBlockOnceAndDropsItWhenClosed(t *testing.T) {
+	random, entries := rand.NewChaCha8([32]byte{}), makeSequentialEntries(8, 2*maxReusedBytes)
+	var expected []byte
+	for index := range entries { // Large raw blocks alternate with compressed and small ones.
+		if entry := &entries[index]; index%4 == 1 {
+			entry.Value = entry.Value[:10]
+		} else if index%4 != 2 {
+			_, _ = random.Read(entry.Value)
+		}
+		expected = entries[index].AppendRecord(expected)
+	}
+	store, _ := newTestStore(1 << 30)
+	table, cursor := writeTable(t, store, 1, entries), &Cursor{}
+	// The later passes reuse the cursor, and the last one reads what the second has cached.
+	for _, mode := range []Mode{ModeBulk, ModeForward, ModeBulk, ModeForward} {
+		cursor.Open(table, keyspan.Span{}, mode)
+		first := cursor.Next().AppendRecord(nil)
+		if mode == ModeBulk {
+			require.True(t, &cursor.bulkReader.window[0] == &cursor.bulkBlock.data[0], "the block is a copy of the window")
+		}
+		rest, err := readRecords(cursor)
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(expected, append(first, rest...)), "mode %d", mode)
+		require.LessOrEqual(t, max(cap(cursor.reader.window), cap(cursor.bulkReader.window)), maxReusedBytes)
+		require.Nil(t, cursor.bulkBlock)
+	}
+}

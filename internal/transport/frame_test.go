@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,4 +78,27 @@ func FuzzDecodeBytes(f *testing.F) {
 		require.Equal(t, expected, actual)
 		require.Equal(t, expectedErr, actualErr)
 	})
+}
+
+func TestLargePartsAreSharedAndKeepTheirOrder(t *testing.T) {
+	large, larger := makePayload(MaxCopiedBytes+1), makePayload(2*MaxCopiedBytes)
+	var queues sendQueues
+	var expected decodedMessages
+	var encoded []byte
+	for _, parts := range [][][]byte{
+		{[]byte("small")}, {large}, {[]byte("header"), large, larger, []byte("trailer")}, {larger, []byte("between"), large}, {[]byte("last")},
+	} {
+		require.True(t, queues.pushMessage(ChannelReplica, parts, MaxMessageBytes))
+		expected[ChannelReplica] = append(expected[ChannelReplica], string(bytes.Join(parts, nil)))
+		encoded = queues.appendFrames(encoded, 1)
+		queues.releaseMemory()
+	}
+	require.Less(t, queues[ChannelReplica].copied.Cap(), MaxCopiedBytes)
+	require.False(t, queues.pushMessage(ChannelReplica, nil, MaxCopiedBytes), "shared parts count toward the limit")
+	for queues.getBytes() > 0 {
+		encoded = queues.appendFrames(encoded, 1)
+	}
+	actual, err := decodeInPieces(encoded, 100_000)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(expected[ChannelReplica], actual[ChannelReplica]))
 }

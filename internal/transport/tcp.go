@@ -202,7 +202,7 @@ func (network *TCP) queueMessage(to identity.NodeID, channel Channel, parts [][]
 		return false
 	}
 	network.stats.SentMessageCount++
-	if link := state.active; link != nil && isLazy && link.queues[channel].Len() < maxLazyBytes {
+	if link := state.active; link != nil && isLazy && link.queues[channel].getBytes() < maxLazyBytes {
 		network.scheduleLazyFlush(link)
 	} else if link != nil {
 		network.scheduleFlush(link)

@@ -16,6 +16,10 @@ import (
 // its encoding overhead.
 const MaxMessageBytes = 64 << 20
 
+// MaxCopiedBytes is the size of the largest part of a message that Send copies. The queues to all peers
+// share a larger part, so its sender must never modify it.
+const MaxCopiedBytes = 1 << 20
+
 // MaxLazyDelay is the longest time for which SendLazy holds a message.
 const MaxLazyDelay = 40 * time.Millisecond
 
@@ -39,8 +43,9 @@ type Handler = func(from identity.NodeID, payload []byte)
 type Transport interface {
 	// Register sets the handler of channel. Messages on a channel without one are dropped.
 	Register(channel Channel, handler Handler)
-	// Send copies parts into one message, which leaves in env.PhaseSend. It returns false if it
-	// dropped the message: the address is unknown, the queue is full or the message is too large.
+	// Send joins parts into one message, which leaves in env.PhaseSend. It retains those above
+	// MaxCopiedBytes. It returns false if it dropped the message: the address is unknown, the queue
+	// is full or the message is too large.
 	// A message to the node itself is delivered in a later callback.
 	Send(to identity.NodeID, channel Channel, parts ...[]byte) bool
 	// SendLazy is Send for a message that is not worth a packet of its own. It keeps its order, and
