@@ -203,7 +203,8 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		}})
 	}
 	switch {
-	case !service.isServing():
+	// A change of a node's state needs every summary. The caller of a new service retries until they are there.
+	case !service.isServing(), request.SetNodeState != nil && !service.hasAllReports():
 		respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
 	case request.Report != nil:
 		service.handleReport(request.Report, respond)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -48,10 +50,11 @@ func (replica *Replica) processReady() {
 		case raftpb.MsgVote:
 			afterSync = append(afterSync, message)
 		case raftpb.MsgStorageAppend:
+			responses := replica.deliverPreVotes(message.Responses)
 			if afterSync == nil {
-				afterSync = message.Responses
+				afterSync = responses
 			} else {
-				afterSync = append(afterSync, message.Responses...)
+				afterSync = append(afterSync, responses...)
 			}
 		case raftpb.MsgStorageApply:
 			replica.queueEntries(message.Entries)
@@ -72,7 +75,7 @@ func (replica *Replica) processReady() {
 		replica.appendToLog(ready.Entries, lowestTimestamp)
 	}
 	if len(afterSync) > 0 {
-		replica.host.Log.Sync(func() { replica.deliverAfterSync(afterSync) })
+		replica.host.Log.Sync(func() { replica.deliverResponses(afterSync) })
 	}
 	// This comes last, because its listeners may call back into the replica.
 	if ready.SoftState != nil || replica.hardState.Term != previousTerm {
@@ -86,7 +89,23 @@ func (replica *Replica) appendToLog(entries []*raftpb.Entry, lowestTimestamp hlc
 	replica.group.Append(entries, replica.hardState, lowestTimestamp)
 }
 
-func (replica *Replica) deliverAfterSync(messages []*raftpb.Message) {
+// deliverPreVotes delivers the answers to PreVotes, and returns the other responses. Raft queues them
+// for the next sync, which other shards' entries can make slow, but they promise nothing durable.
+func (replica *Replica) deliverPreVotes(responses []*raftpb.Message) []*raftpb.Message {
+	return slices.DeleteFunc(responses, func(response *raftpb.Message) bool {
+		if response.GetType() != raftpb.MsgPreVoteResp {
+			return false
+		}
+		if response.GetTo() == uint64(replica.id) {
+			replica.host.Loop.Post(func() { replica.deliverResponses([]*raftpb.Message{response}) })
+		} else {
+			replica.sendRaftMessage(response)
+		}
+		return true
+	})
+}
+
+func (replica *Replica) deliverResponses(messages []*raftpb.Message) {
 	if replica.isClosed {
 		return
 	}
