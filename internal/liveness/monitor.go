@@ -223,8 +223,7 @@ func (monitor *Monitor) getActiveTime() time.Duration {
 // scheduleTick aligns ticks with the wall clock, so that the peers' heartbeats arrive together and
 // share a few wake-ups. Nothing else depends on the alignment.
 func (monitor *Monitor) scheduleTick() {
-	wallTime := monitor.options.Loop.GetWallTime()
-	delay := wallTime.Add(HeartbeatInterval).Round(HeartbeatInterval).Sub(wallTime)
+	delay := env.GetAlignedDelay(monitor.options.Loop.GetWallTime(), HeartbeatInterval)
 	monitor.nextTickTime = monitor.options.Loop.GetMonotonicTime() + delay
 	monitor.options.Loop.Schedule(delay, monitor.runTick)
 }

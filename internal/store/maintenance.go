@@ -42,9 +42,9 @@ type maintenanceState struct {
 }
 
 func (store *Store) runMaintenance() {
-	store.options.Loop.Schedule(maintenanceInterval, store.runMaintenance)
+	store.options.Loop.Schedule(env.GetAlignedDelay(store.options.Loop.GetWallTime(), maintenanceInterval), store.runMaintenance)
 	if now := store.options.Loop.GetMonotonicTime(); now >= store.maintenance.nextSweepTime {
-		store.maintenance.nextSweepTime = now + sweepInterval
+		store.maintenance.nextSweepTime = now + sweepInterval - maintenanceInterval/2
 		store.sweepReplicas(now)
 	}
 	store.reclaimFiles()

@@ -37,7 +37,7 @@ func StabilizeHeapGoal(ctx context.Context) {
 	defer debug.SetGCPercent(100)
 	var planner heapGoalPlanner
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for previousBytes := uint64(0); ctx.Err() == nil; time.Sleep(heapGoalInterval) {
+	for previousBytes := uint64(0); ctx.Err() == nil; sleepUntilNextPeriod(heapGoalInterval) {
 		if metrics.Read(samples); samples[0].Value.Uint64() != previousBytes {
 			previousBytes = samples[0].Value.Uint64()
 			debug.SetGCPercent(planner.planPercent(float64(previousBytes)))

@@ -50,7 +50,7 @@ func (heap HugeHeap) PopulateAhead(ctx context.Context) {
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
-	for previousBytes := uint64(0); ctx.Err() == nil; time.Sleep(interval) {
+	for previousBytes := uint64(0); ctx.Err() == nil; sleepUntilNextPeriod(interval) {
 		metrics.Read(samples)
 		retainedBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64() + samples[2].Value.Uint64()
 		if retainedBytes > previousBytes {

@@ -60,7 +60,7 @@ func (executor *Executor) AdaptProcessorCount(ctx context.Context) {
 	defer runtime.GOMAXPROCS(count)
 	for ctx.Err() == nil {
 		startTime, startCPUTime := time.Now(), getCPUTime()
-		time.Sleep(usageSampleInterval)
+		sleepUntilNextPeriod(usageSampleInterval)
 		elapsed := float64(time.Since(startTime))
 		planned := planner.planCount(float64(getCPUTime()-startCPUTime)/elapsed, float64(executor.busyTime.Swap(0))/elapsed, count)
 		if planned != count {
