@@ -53,3 +53,10 @@ of the node's verified replicas, and a refusal is final only with a quorum of ev
 
 **Found by reading:** a leader logs an empty entry only for a timestamp above the highest that its log has ever held. If that entry
 had been overwritten, a read at its timestamp on an idle shard timed out until the next write.
+
+## A new node's clock
+
+Seed 60,106,062 of `3fc22b2` ended with a shard that refused every request ID as expired. One clock, of a node that had just joined, was
+15 minutes ahead. A node with fewer than two peers trusts its own clock, so that a cluster of one works, and a node without replicas has no
+peers. It got a replica and the leadership within 100 ms, and stamped an entry before its next comparison of clocks. A node without
+replicas now has no reference, so it waits for two peers' clocks as after a start.

@@ -38,7 +38,10 @@ func (clock *Clock) SetReference(median Timestamp) {
 	clock.referenceOrigin = median.Add(-clock.source.GetMonotonicTime())
 }
 
-// HasReference reports whether SetReference was called. Until then a wrong wall time goes unnoticed.
+// ClearReference returns the clock to its state before SetReference.
+func (clock *Clock) ClearReference() { clock.referenceOrigin = 0 }
+
+// HasReference reports whether a reference is set. Without one a wrong wall time goes unnoticed.
 func (clock *Clock) HasReference() bool { return clock.referenceOrigin != 0 }
 
 // GetReferenceTime returns the peers' median wall time, or the local one until that is known.

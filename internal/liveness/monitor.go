@@ -48,6 +48,8 @@ type Options struct {
 	Clock     *hlc.Clock
 	// GetSyncDelay returns the age of the log write in progress. It may be nil.
 	GetSyncDelay func() time.Duration
+	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
+	HasReplicas func() bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -269,6 +271,12 @@ func (monitor *Monitor) isResponsive(state *peer) bool {
 // updateClockReference takes the median of the own and the peers' wall times. A peer that is down
 // keeps its last estimate, so that a partition cannot give two wrong clocks the majority.
 func (monitor *Monitor) updateClockReference() {
+	// The node's own time must not count as confirmed when its first replica arrives.
+	if hasReplicas := monitor.options.HasReplicas; hasReplicas != nil && !hasReplicas() {
+		monitor.options.Clock.ClearReference()
+		monitor.stats.ClockOffset = 0
+		return
+	}
 	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
 	wallTimes := append(monitor.wallTimes[:0], wallTime)
 	for _, state := range monitor.sortedPeers {

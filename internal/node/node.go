@@ -80,6 +80,7 @@ func Start(config Config) (*Node, error) {
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
+		HasReplicas:  func() bool { return node.Store.HasReplicas() },
 	})
 	node.Endpoint = rpc.NewEndpoint(rpc.Options{NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Liveness: node.Liveness})
 

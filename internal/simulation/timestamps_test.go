@@ -172,3 +172,27 @@ func TestFutureTimestampIsRefusedWhileTwoNodesAreDown(t *testing.T) {
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, scenario.sendOnce(scenario.machines[2], get).Error.GetCode())
 	})
 }
+
+func TestNewNodeWithAWrongClockDoesNotAdvanceItsFirstShard(t *testing.T) {
+	runScenario(t, addSixthMachine, func(scenario *scenario) {
+		leader, sixth := scenario.listVoters()[0], scenario.machines[founderCount]
+		sixth.setClockOffset(time.Hour)
+		scenario.runFor(time.Second)
+		// The move ends before the new node has heard a clock of its peers.
+		scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+			return to != sixth.id || channel != transport.ChannelLiveness
+		})
+		removed := scenario.startMove()
+		scenario.runUntil(func() bool { return scenario.findShard(firstShard).descriptor.FindReplica(removed.id) == nil }, time.Second)
+		scenario.runFor(10 * time.Millisecond)
+		leader.process.Post(func() { require.Nil(scenario.t, leader.node.Store.TransferLeader(firstShard, sixth.id)) })
+		scenario.runFor(50 * time.Millisecond)
+		require.True(scenario.t, scenario.findShard(firstShard).infos[sixth.id].IsLeader)
+		scenario.client.runWrite(scenario.makePut(1), cutoffFromClient, func(*pb.Error) {})
+		scenario.runFor(100 * time.Millisecond)
+		scenario.world.SetFilter(nil)
+		scenario.runFor(2 * time.Second)
+		scenario.putKey(1, 1)
+		require.Less(scenario.t, hlc.Timestamp(scenario.history.highestTimestamp), hlc.FromTime(scenario.world.GetWallTime().Add(maxClockOffset)))
+	})
+}

@@ -65,3 +65,11 @@ func (store *Store) GetStats() Stats {
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
 	return stats
 }
+
+// HasReplicas reports whether a replica is running.
+func (store *Store) HasReplicas() bool {
+	for range store.listReplicas() {
+		return true
+	}
+	return false
+}
