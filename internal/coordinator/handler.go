@@ -13,6 +13,9 @@ import (
 // maxRouteCount limits the cached routes that a WRONG_SHARD response carries.
 const maxRouteCount = 64
 
+// A handler drops a write above maxRetainedMutationCount once it is logged, because applying may decode a second copy.
+const maxRetainedMutationCount = 1024
+
 // shardHandler serves one ShardRequest on the local store. Every operation is idempotent.
 type shardHandler struct {
 	coordinator *Coordinator
@@ -68,6 +71,12 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 
 func (handler *shardHandler) serveRequest() {
 	options, request := &handler.coordinator.options, handler.request.Request
+	if len(request.Write.GetMutations()) > maxRetainedMutationCount {
+		sent := handler.request
+		handler.request = &coordinatorpb.ShardRequest{
+			IsDirectory: sent.IsDirectory, Key: sent.Key, End: sent.End, ShardId: sent.ShardId, Generation: sent.Generation, Term: sent.Term,
+		}
+	}
 	respond := func(response *pb.Response) {
 		if response.Error != nil {
 			handler.finish(&coordinatorpb.ShardResponse{Error: response.Error})

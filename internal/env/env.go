@@ -68,6 +68,8 @@ type Executor interface {
 	// PauseTask blocks the calling task for up to duration, to spread its work. Nothing may depend on
 	// it: it returns at once in the simulation, and while the node stops.
 	PauseTask(duration time.Duration)
+	// IsSaturated reports whether the node has recently lacked cores. Only the pauses of tasks may depend on it.
+	IsSaturated() bool
 }
 
 // FS is a node's file system. It is safe for concurrent use. A created, renamed or removed name

@@ -20,6 +20,10 @@ const (
 	minTableBytesPerSecond = 32 << 20
 	// maxCompactionDelay is the time in which the compactions that are due would end at their rate.
 	maxCompactionDelay = 10 * time.Second
+	// While the node lacks cores, compactions that are not urgent yield to requests, with these values
+	// instead. See journal/overload-recovery.md.
+	minYieldingBytesPerSecond = 4 << 20
+	maxYieldingDelay          = 30 * time.Second
 	// Below maxNodeGarbageFraction of garbage in all tables, a shard keeps more before it is rewritten.
 	maxNodeGarbageFraction = 0.25
 )
@@ -46,7 +50,9 @@ type compactionState struct {
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
 	isSpaceNeeded bool
 	// backlogBytes is the input of the running and the waiting compactions.
-	backlogBytes                atomic.Int64
+	backlogBytes atomic.Int64
+	// isUrgent is set while space is needed, or a shard is behind the erasure schedule.
+	isUrgent                    atomic.Bool
 	flushPacer, compactionPacer pacer
 }
 
@@ -66,16 +72,30 @@ func (store *Store) paceFlush(byteCount int) {
 
 // paceCompaction runs in a compaction's task.
 func (store *Store) paceCompaction(byteCount int) {
-	state := &store.maintenance.compactions
-	rate := float64(state.backlogBytes.Load()) / min(store.getErasureSlack()/3, maxCompactionDelay).Seconds()
-	store.pauseTask(&state.compactionPacer, float64(byteCount)/max(rate, minTableBytesPerSecond))
+	store.pauseTask(&store.maintenance.compactions.compactionPacer, float64(byteCount)/store.getCompactionRate())
 }
 
-// measureGarbage decides whether the shards that are not being compacted hold too much garbage.
+// getCompactionRate returns bytes per second. It is safe for concurrent use.
+func (store *Store) getCompactionRate() float64 {
+	state := &store.maintenance.compactions
+	backlogBytes, slack := float64(state.backlogBytes.Load()), store.getErasureSlack()
+	if !state.isUrgent.Load() && store.options.Executor.IsSaturated() {
+		return max(backlogBytes/min(slack, maxYieldingDelay).Seconds(), minYieldingBytesPerSecond)
+	}
+	return max(backlogBytes/min(slack/3, maxCompactionDelay).Seconds(), minTableBytesPerSecond)
+}
+
+// measureGarbage decides whether the shards that are not being compacted hold too much garbage, and
+// whether compactions are urgent.
 func (store *Store) measureGarbage() {
 	var tableBytes, garbageBytes int64
+	// A short deadline has no time for a compaction that starts only at the target.
+	erasureTarget := store.getErasureTarget(store.options.Clock.GetPhysicalTime()).Add(max(minErasureReserve-store.getErasureSlack(), 0))
+	isErasureLate := false
 	for local := range store.listReplicas() {
-		stats := local.replica.GetMachine().GetTree().GetStats()
+		tree := local.replica.GetMachine().GetTree()
+		stats := tree.GetStats()
+		isErasureLate = isErasureLate || tree.GetErasedThrough() < erasureTarget
 		if tableBytes += stats.TableBytes; !local.isCompacting {
 			garbageBytes += stats.GarbageBytes
 		}
@@ -84,6 +104,7 @@ func (store *Store) measureGarbage() {
 	wasSpaceNeeded := state.isSpaceNeeded
 	state.tableBytes = tableBytes
 	state.isSpaceNeeded = store.maintenance.isDiskFull || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
+	state.isUrgent.Store(state.isSpaceNeeded || isErasureLate)
 	if state.isSpaceNeeded && !wasSpaceNeeded {
 		for local := range store.listReplicas() {
 			local.needsCompaction = true

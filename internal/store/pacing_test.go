@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -60,4 +61,32 @@ func TestCheckpointsThatReleaseAnOldSegmentAreSpreadOut(t *testing.T) {
 		require.Less(t, runningCount, shardCount*2/3)
 		return leader.store.GetErasedThrough() >= startTimestamp
 	})
+}
+
+type saturatedExecutor struct{ env.Executor }
+
+func (saturatedExecutor) IsSaturated() bool { return true }
+
+func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
+	cluster := startTestClusterWithMemory(t, 5, 256<<20)
+	cluster.put("key", "value")
+	store := cluster.waitForLeader().store
+	state := &store.maintenance.compactions
+	getRateMiB := func(backlogMiB int64) float64 {
+		store.measureGarbage()
+		state.backlogBytes.Store(backlogMiB << 20)
+		return store.getCompactionRate() / (1 << 20)
+	}
+	store.options.ErasureDeadline = store.options.History + 8*12*time.Second
+	require.Equal(t, []float64{32, 150}, []float64{getRateMiB(60), getRateMiB(600)})
+
+	store.options.Executor = saturatedExecutor{store.options.Executor}
+	require.Equal(t, []float64{4, 50}, []float64{getRateMiB(12), getRateMiB(600)})
+
+	store.maintenance.isDiskFull = true
+	require.EqualValues(t, 150, getRateMiB(600))
+	store.maintenance.isDiskFull = false
+
+	store.SetReportedErasedThrough(hlc.MaxTimestamp - 1)
+	require.EqualValues(t, 150, getRateMiB(600))
 }

@@ -16,7 +16,8 @@ type Executor struct {
 	isClosed atomic.Bool
 	// busyTime is the wall time that finished tasks have taken, in nanoseconds. It omits flushes and
 	// background tasks, which run for seconds and mostly pause.
-	busyTime atomic.Int64
+	busyTime   atomic.Int64
+	saturation saturationMeter
 }
 
 type pool struct {

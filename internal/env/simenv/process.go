@@ -204,3 +204,6 @@ func (process *Process) runCycle() {
 
 // PauseTask implements env.Executor. A task takes no virtual time while it runs.
 func (*Process) PauseTask(time.Duration) {}
+
+// IsSaturated implements env.Executor.
+func (*Process) IsSaturated() bool { return false }
