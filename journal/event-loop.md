@@ -134,3 +134,8 @@ With [merged appends](prompt-followers.md), three runs of 10 s on the same 18 no
 They say little: the machine's load average was 58 to 88, so cycles were 3 to 6 ms apart and the read p50 was
 27 to 90 ms. Two runs with the data in memory files and cycles 1.8 ms apart gave 283 and 290 µs. The profile is
 flat. About a third of it is Raft's steps and outputs, mostly cache misses on a shard that was last touched 35 ms ago.
+
+On an idle machine the same load costs more, 371 and 372 µs, at a p99 of 22 ms per write and 12 ms per read: cycles are then
+as short as the default allows, and a busy machine had only batched more. A node runs 1,040 cycles, 570 syncs, 8,300 socket calls and 21,000 messages
+each way per second, and two prompt followers cannot need fewer messages. The kernel has 40% of the profile, a third of that in context switches; the runtime's monitor
+thread has 5%. No function of the program exceeds 2%.

@@ -51,3 +51,9 @@ A read's size is unknown when it is admitted, so a budget on requests does not b
 a 1 MiB value are 10 KB of requests. Releasing a request's budget only after its response is sent would let
 one stalled client block the node. Instead, a read result that finds the response budget full is replaced by
 `OVERLOADED`, which is safe for reads, and each stream may always queue one response.
+
+## A hang at startup under two runtime traces
+
+With `GODEBUG=gctrace=1,scavtrace=1`, 7 of about 650 starts hung. I suspected the call that sets every thread's timer slack. A debugger
+showed a deadlock inside Go 1.26: the scavenger's trace holds the heap's lock and waits for the print lock, while the collector's
+trace holds the print lock and grows its stack. None of 1,200 starts hung without the traces, and none of 800 with `gctrace` alone.

@@ -33,6 +33,15 @@ freeing it covers buffers, cached blocks and everything else in ten lines.
 page. While the heap grew, that was 16% of the CPU, a quarter of it on the event loop. A goroutine now populates the pages
 just ahead of the heap. It takes 98% of those faults, and the same CPU time.
 
+What remains of a new cluster's tail latency is the host's. These are the first 40 s of three new clusters at 200,000 rows/s, in
+turn on one idle virtual machine, where another program needed 155 s to touch 60 GiB:
+
+| The virtual machine's memory | Rows/s per core | Write / read p99, ms |
+|---|---|---|
+| Never used | 26,947 | 174 / 148 |
+| Used by the previous cluster | 33,725 | 20.2 / 12.8 |
+| Used by that other program | 33,025 | 18.2 / 9.1 |
+
 ## What went wrong
 
 - **A leader that served no reads stalled its first one.** The first page after 5,000,000 writes and a purge took 64 ms,
