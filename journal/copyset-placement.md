@@ -30,7 +30,7 @@ the highest of 120 nodes has 1.04 times the mean bytes and 1.09 times the mean r
   minutes. In a large fleet some node is always an outlier, so one delay for the whole cluster filtered
   nothing. The delay is now per node, and small leader imbalances wait four reports. The gain of
   these two changes was not measured at that size. A minute's delay for bytes too made `grow` fail at 1.28
-  times the mean, so it applies to request rates alone.
+  times the mean, so it applied to request rates alone. [fleet-convergence.md](fleet-convergence.md) has what 900 machines then showed.
 
 ## Pre-split
 

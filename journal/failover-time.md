@@ -59,7 +59,7 @@ Before that change, one pass on an otherwise idle 32-vCPU machine with a contend
 `two-nodes` 1,004, 293 and 440. `rolling-restart` had 29 ms, and `overload` recovered in time.
 
 What remains is capacity. With two of five nodes gone, three lead everything at 80% of the peak of five, and returning nodes get no
-leadership for 10 s. A shorter delay was not tried. `slow-disks` elects in 20 to 36 s, where one earlier run took 16 s; the cause was not isolated.
+leadership for 10 s. A shorter delay was not tried.
 
 ## What failed
 

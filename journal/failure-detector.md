@@ -39,5 +39,16 @@ row ran at the same time, once.
 With the later changes to the loop, one run gave 1.7% at 375 replicas and 15 peers, 10 s after the
 pre-split. Three seconds after a pre-split, on a noisy host, it was 5 to 11%.
 
+The `fleet` scenario then had 2.09%, against its limit of 2%. Besides the heartbeats, the store's maintenance and three
+controllers of the runtime each ran every 100 ms. Three clusters ran at the same time, for three intervals of 10 s.
+
+| Aligned with the heartbeats | CPU | Thread wake-ups per second |
+|---|---|---|
+| Nothing | 1.88 to 2.08% | 185 to 227 |
+| The runtime's controllers | 1.87 to 2.01% | 183 to 220 |
+| Those and the maintenance | 1.50 to 1.60% | 148 to 188 |
+
+The scenario now has 1.4%. Before the change, a third of the time was the heartbeats' socket writes.
+
 A 200 ms interval would halve the rest, but leaves 300 ms instead of 400 ms for a stall before a needless
 election. It was not built.

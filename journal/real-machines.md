@@ -35,6 +35,5 @@ The saved logs and counters, and a rehearsal on 24 servers with the longest writ
   2.5 s before the first fault, so it was repeated on a new cluster; the document has both.
 - Restarting servers between settings spoiled a comparison, because they replayed their logs under load.
   Settings that change within one run were faster and less noisy ([packets.md](packets.md)).
-- Still open: on saturated one-core machines the directory's leader is replaced about once a minute, and the
-  planner keeps moving shards. Whether the moves follow from the generators' uneven traffic or from the new
-  leaders was not determined. The directory's voters also carry a full share of data shards.
+- On saturated one-core machines the directory's leader was replaced about once a minute, and the planner kept
+  moving shards: [fleet-convergence.md](fleet-convergence.md).

@@ -15,6 +15,27 @@ voters. The first campaign after a failure is not delayed. The scenario then ele
 recovered from a reboot of all nodes in 22 s. A higher cap alone was not tried: it would spend most of
 that time on attempts that cannot succeed.
 
+## Elections that outlast their timeout
+
+The scenario later took 20 to 36 s. A trace showed 8 s from the PreVote to the vote request. Raft queues the answer to a
+PreVote behind the next sync, and on a busy shared log each wait is two syncs: the one in progress and its own. The
+PreVote, the term and the votes took six, and the timeout, by then four to eight syncs, often restarted a campaign that was
+about to win. An answer to a PreVote promises nothing, so it now leaves at once.
+
+| Time to the next write, 40 trials in virtual time | Mean | Longest |
+|---|---|---|
+| Before | 18.3 s | 35.1 s |
+| Restart the timeout when the vote requests leave | 16.4 s | 19.1 s |
+| Answer PreVotes at once (chosen) | 14.0 s | 15.8 s |
+| Both | 13.9 s | 15.8 s |
+
+Real processes take 12 to 16 s. Ordinary failovers keep their means to within 1 ms. Three syncs are out of reach: the term,
+the votes, the first entry and the write are four in sequence, and each may wait for one in progress.
+
+My first guess was that nodes saw each other's disks as stalled and healthy in turn. They do not. But disks that slow down
+up to 2 s apart make their nodes transfer leaderships, and a transfer that times out leaves a candidate with an old log.
+The others reject it, and then wait a whole timeout: up to 27 s in all. That remains.
+
 ## A compaction takes the log's last bytes
 
 Puts were refused below a reserve of 10% of the disk, sampled every 500 ms. In `full-disk`, free space
