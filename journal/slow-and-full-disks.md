@@ -29,7 +29,7 @@ about to win. An answer to a PreVote promises nothing, so it now leaves at once.
 | Answer PreVotes at once (chosen) | 14.0 s | 15.8 s |
 | Both | 13.9 s | 15.8 s |
 
-Real processes take 12 to 16 s. Ordinary failovers keep their means to within 1 ms. Three syncs are out of reach: the term,
+Real processes take 12 to 16 s. Ordinary failovers keep their means to within 5 ms. Three syncs are out of reach: the term,
 the votes, the first entry and the write are four in sequence, and each may wait for one in progress.
 
 My first guess was that nodes saw each other's disks as stalled and healthy in turn. They do not. But disks that slow down
