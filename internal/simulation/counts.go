@@ -60,6 +60,7 @@ func (counts Counts) addNode(process *node.Node) {
 		"store: compactions":                        uint64(store.Engine.CompactionCount),
 		"store: snapshots installed":                store.InstalledSnapshots,
 		"store: replicas removed":                   store.RemovedReplicas,
+		"store: bytes scrubbed":                     store.ScrubbedBytes,
 		"store: corrupt replicas":                   store.CorruptReplicas,
 		"log: segments recycled":                    store.Log.RecycledCount,
 		"log: entries read from files":              store.Log.CacheMissCount,

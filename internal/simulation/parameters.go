@@ -67,6 +67,7 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 			SegmentBytes:           drawElement[int64](random, 1<<10, 4<<10),
 			CompactionCount:        2,
 			SnapshotBytesPerSecond: drawElement[int64](random, 64<<10, 64<<20),
+			ScrubPeriod:            time.Second,
 		},
 		historyDuration: drawElement(random, 100*time.Millisecond, 100*time.Millisecond, 1500*time.Millisecond, longHistory, longHistory),
 		repairDelay:     drawElement(random, time.Second, 5*time.Minute),

@@ -1,5 +1,7 @@
 package store
 
+import "time"
+
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
@@ -15,6 +17,8 @@ type Budgets struct {
 	CompactionCount int
 	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
 	SnapshotBytesPerSecond int64
+	// ScrubPeriod is the time in which the node verifies the checksums of all its tables.
+	ScrubPeriod time.Duration
 }
 
 // DivideMemory returns the budgets of a node whose heap may use memoryBytes. Half is left for
@@ -32,5 +36,6 @@ func DivideMemory(memoryBytes int64) Budgets {
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		CompactionCount:        2,
 		SnapshotBytesPerSecond: 64 << 20,
+		ScrubPeriod:            7 * 24 * time.Hour,
 	}
 }

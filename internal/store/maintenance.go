@@ -24,6 +24,7 @@ type maintenanceState struct {
 	nextCheckpointTime                                  time.Duration
 	sweepCount                                          uint64
 	compactions                                         compactionState
+	scrub                                               scrubState
 	isReclaiming                                        bool
 	isDiskFull                                          bool
 	diskUsage                                           env.DiskUsage
@@ -69,6 +70,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 		}
 	}
 	store.measureGarbage()
+	store.startScrub(now)
 	store.requestRepairs()
 	store.startSnapshots()
 }

@@ -25,6 +25,8 @@ type Stats struct {
 	PageCache shard.PageCacheStats
 
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
+	// ScrubbedBytes estimates the table bytes whose checksums were verified in the background.
+	ScrubbedBytes uint64
 
 	DiskTotalBytes, DiskAvailableBytes uint64
 }

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// No client reads a follower's tables, and no compaction those without garbage. The store therefore
+// reads every table in turn, so that corrupt replicas are rebuilt before a shard has three of them.
+
+const (
+	// scrubStepBytes bounds the uncompressed entries that one task reads. A sweep starts at most one.
+	scrubStepBytes = 4 << 20
+	// maxScrubPause keeps a step over a nearly empty node from delaying the tables that follow.
+	maxScrubPause = 10 * time.Minute
+)
+
+type scrubState struct {
+	shardID   identity.ShardID
+	position  lsm.ScrubPosition
+	isRunning bool
+	// nextTime paces the steps, so that all tables take Budgets.ScrubPeriod.
+	nextTime time.Duration
+}
+
+// listScrubbedShards returns the sorted shards that have tables, and a peer to rebuild them from.
+func (store *Store) listScrubbedShards() (ids []identity.ShardID) {
+	for local := range store.listReplicas() {
+		if local.replica.GetMachine().GetTree().GetStats().TableBytes > 0 && len(local.replica.GetState().Descriptor.Replicas) > 1 {
+			ids = append(ids, local.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// startScrub starts the next step if it is due.
+func (store *Store) startScrub(now time.Duration) {
+	state, period, tableBytes := &store.maintenance.scrub, store.options.Budgets.ScrubPeriod, store.maintenance.compactions.tableBytes
+	if state.isRunning || now < state.nextTime || tableBytes == 0 {
+		return
+	}
+	ids := store.listScrubbedShards()
+	if len(ids) == 0 {
+		return
+	}
+	index, isFound := slices.BinarySearch(ids, state.shardID)
+	if state.shardID == 0 { // The clock chooses the first shard, so that frequent restarts starve none.
+		index = int(float64(time.Duration(store.options.Clock.GetPhysicalTime())%period) / float64(period) * float64(len(ids)))
+	}
+	if !isFound {
+		state.shardID, state.position = ids[index%len(ids)], lsm.ScrubPosition{}
+	}
+	scrubbed := store.shardsByID[state.shardID].replica
+	view := scrubbed.GetMachine().GetTree().AcquireView()
+	state.isRunning = true
+	var storedBytes int64
+	var isDone bool
+	store.runTask(env.TaskBackground, func() (err error) {
+		defer view.Release()
+		storedBytes, isDone, err = view.ScrubTable(&state.position, scrubStepBytes)
+		return err
+	}, func(err error) {
+		store.stats.ScrubbedBytes += uint64(storedBytes)
+		state.isRunning = false
+		state.nextTime = now + time.Duration(min(float64(period)*float64(storedBytes)/float64(tableBytes), float64(maxScrubPause)))
+		if err != nil {
+			store.handleStorageError(scrubbed, err)
+		}
+		if isDone || err != nil {
+			state.shardID, state.position = state.shardID+1, lsm.ScrubPosition{}
+		}
+	})
+}
