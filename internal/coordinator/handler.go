@@ -71,7 +71,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 
 func (handler *shardHandler) serveRequest() {
 	options, request := &handler.coordinator.options, handler.request.Request
-	if len(request.Write.GetMutations()) > maxRetainedMutationCount {
+	if len(request.Write.GetMutations()) > maxRetainedMutationCount && handler.request.Relay == nil { // A relay passes the write on.
 		sent := handler.request
 		handler.request = &coordinatorpb.ShardRequest{
 			IsDirectory: sent.IsDirectory, Key: sent.Key, End: sent.End, ShardId: sent.ShardId, Generation: sent.Generation, Term: sent.Term,

@@ -56,7 +56,8 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddWrite(request)
 	if replica.leadership.batch.GetSize()-previousSize >= maxBatchBytes {
-		request = &pb.WriteRequest{Id: request.Id} // The answer needs no more, and applying may decode a second copy.
+		// The answer needs only the ID, and applying may decode a second copy. The original ID may share an allocation with the rest.
+		request = &pb.WriteRequest{Id: &pb.RequestId{ClientId: request.Id.GetClientId(), Sequence: request.Id.GetSequence(), Timestamp: request.Id.GetTimestamp()}}
 	}
 	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
 }

@@ -42,49 +42,49 @@ func (budget *byteBudget) tryAcquire(byteCount int64) bool {
 
 func (budget *byteBudget) release(byteCount int64) { budget.usedBytes.Add(-byteCount) }
 
-// charge is a request's share of a budget. The zero value is none.
-type charge struct {
-	budget    *byteBudget
-	byteCount int64
+// getRequestBudget returns the budget of a request that needs byteCount.
+func (server *Server) getRequestBudget(byteCount int64) *byteBudget {
+	if byteCount > maxSmallRequestBytes {
+		return &server.largeRequestBudget
+	}
+	return &server.requestBudget
 }
 
-func (charge charge) release() {
-	if charge.budget != nil {
-		charge.budget.release(charge.byteCount)
-	}
+func (server *Server) releaseRequest(chargedBytes int64) {
+	server.getRequestBudget(chargedBytes).release(chargedBytes)
 }
 
 // reserveMemory runs before encoded is decoded into a message of the type of prototype. It charges a
 // large request, for which it may wait until the uptime deadline, and leaves any other to admitRequest.
-func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, deadline time.Duration) (charge, *pb.Error) {
+func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, deadline time.Duration) (reservedBytes int64, failure *pb.Error) {
 	if len(encoded) <= maxUncountedBytes {
-		return charge{}, nil
+		return 0, nil
 	}
 	byteCount, failure := estimateDecodedBytes(prototype, encoded)
 	if failure != nil || byteCount <= maxSmallRequestBytes {
-		return charge{}, failure
+		return 0, failure
 	}
 	budget := &server.largeRequestBudget
 	for !budget.tryAcquire(byteCount) {
 		if server.getUptime() >= deadline {
-			return charge{}, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 				"the large requests in flight on this node reach its limit of %d bytes", budget.limitBytes)
 		}
 		time.Sleep(budgetPollInterval)
 	}
-	return charge{budget, byteCount}, nil
+	return byteCount, nil
 }
 
 // admitRequest validates and authorizes request, and charges it unless reserveMemory has. It takes over
-// reserved. Unless it returns an error, the caller releases the result once the request is answered.
-func (server *Server) admitRequest(caller Caller, request *pb.Request, reserved charge) (charge, *pb.Error) {
-	failure := request.Validate()
+// reservedBytes. Unless it returns an error, the caller releases chargedBytes once the request is answered.
+func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedBytes int64) (chargedBytes int64, failure *pb.Error) {
+	failure = request.Validate()
 	if failure == nil && server.authorizer != nil {
 		failure = server.authorizer.AuthorizeRequest(caller, request)
 	}
 	if failure != nil {
-		reserved.release()
-		return charge{}, failure
+		server.releaseRequest(reservedBytes)
+		return 0, failure
 	}
 	write := request.Write
 	if len(write.GetRangeDeletes()) > 0 {
@@ -93,13 +93,13 @@ func (server *Server) admitRequest(caller Caller, request *pb.Request, reserved 
 		}
 		write.Purge.Principal = caller.Name
 	}
-	if reserved.budget != nil {
-		return reserved, nil
+	if reservedBytes != 0 {
+		return reservedBytes, nil
 	}
 	byteCount := getRequestBytes(request.SizeVT(), len(write.GetMutations())+len(write.GetRangeDeletes())+len(request.GetTimestamp.GetSpans()))
-	if !server.requestBudget.tryAcquire(byteCount) {
-		return charge{}, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
-			"the requests in flight on this node reach its limit of %d bytes", server.requestBudget.limitBytes)
+	if budget := server.getRequestBudget(byteCount); !budget.tryAcquire(byteCount) {
+		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the requests in flight on this node reach its limit of %d bytes", budget.limitBytes)
 	}
-	return charge{&server.requestBudget, byteCount}, nil
+	return byteCount, nil
 }

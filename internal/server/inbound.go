@@ -205,7 +205,7 @@ func newMeteredService() *grpc.ServiceDesc {
 	for index, method := range service.Methods {
 		service.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			call := &keyValueService{server: implementation.(*keyValueService).server}
-			defer func() { call.reserved.release() }()
+			defer func() { call.server.releaseRequest(call.reservedBytes) }()
 			return method.Handler(call, ctx, func(request any) error { return call.receiveRequest(ctx, decode, request.(proto.Message)) }, interceptor)
 		}
 	}
@@ -222,7 +222,7 @@ func (service *keyValueService) receiveRequest(ctx context.Context, receive func
 			return err
 		}
 		var failure *pb.Error
-		if service.reserved, failure = server.reserveMemory(request, encoded, server.getUptime()+maxBudgetWait); failure != nil {
+		if service.reservedBytes, failure = server.reserveMemory(request, encoded, server.getUptime()+maxBudgetWait); failure != nil {
 			server.metrics.recordRequest(getUnaryOperation(request), failure, 0)
 			return failure
 		}

@@ -18,8 +18,8 @@ func init() {
 type keyValueService struct {
 	pb.UnimplementedKeyValueServer
 	server *Server
-	// reserved is the charge of a large unary request, until serveUnary takes it. Each unary call has its own service.
-	reserved charge
+	// reservedBytes is the charge of a large unary request, until serveUnary takes it. Each unary call has its own service.
+	reservedBytes int64
 }
 
 func (service *keyValueService) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
@@ -78,10 +78,10 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 
 // serveUnary runs one request of a gRPC caller. A failed request returns its *pb.Error.
 func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	server, reserved := service.server, service.reserved
-	service.reserved = charge{}
+	server, reservedBytes := service.server, service.reservedBytes
+	service.reservedBytes = 0
 	operation, startTime := getOperation(request), server.getUptime()
-	charged, failure := server.admitRequest(getCaller(ctx), request, reserved)
+	chargedBytes, failure := server.admitRequest(getCaller(ctx), request, reservedBytes)
 	if failure != nil {
 		server.metrics.recordRequest(operation, failure, 0)
 		return nil, failure
@@ -89,7 +89,7 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 	post := func(callback func()) { server.loop.PostRequests(1, callback) }
 	return postAndWait(ctx, post, func(done func(*pb.Response, *pb.Error)) {
 		server.serve(request, func(response *pb.Response) {
-			charged.release()
+			server.releaseRequest(chargedBytes)
 			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
 			done(response, response.Error)
 		})

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,8 +38,8 @@ type clientStream struct {
 	server    *Server
 	transport streamTransport
 	caller    Caller
-	// lastAdmittedCount belongs to the receiver, and sizes its next list.
-	lastAdmittedCount int
+	// admitted is an empty list that the receiver reuses.
+	admitted []admittedRequest
 
 	mutex sync.Mutex
 	// canSend wakes the sender, and canReceive the receiver.
@@ -122,7 +123,7 @@ func (stream *clientStream) waitForSender() bool {
 // charged before the next is decoded. Only the first may wait for memory, until the uptime deadline.
 func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) (rest []byte, err error) {
 	server, startTime := stream.server, stream.server.getUptime()
-	admitted, count := make([]admittedRequest, 0, stream.lastAdmittedCount+stream.lastAdmittedCount/4+1), 0
+	admitted, count := stream.admitted, 0
 	for ; len(batch) > 0 && count < maxDecodedRequestCount; count++ {
 		var message []byte
 		if message, rest, err = cutRequest(batch); message == nil {
@@ -140,8 +141,9 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 	stream.mutex.Lock()
 	stream.unansweredCount += count
 	stream.mutex.Unlock()
-	stream.lastAdmittedCount = len(admitted)
-	posted := admitted
+	posted := slices.Clone(admitted)
+	clear(admitted)
+	stream.admitted = admitted[:0]
 	server.loop.PostRequests(len(posted), func() {
 		for _, entry := range posted {
 			server.serve(entry.request, entry.respond)
@@ -158,7 +160,7 @@ func isLargeRequest(message []byte) bool {
 
 // admitMessage appends an encoded request to admitted, or answers it with its refusal. It fails if message is malformed.
 func (stream *clientStream) admitMessage(admitted []admittedRequest, message []byte, startTime, deadline time.Duration) ([]admittedRequest, error) {
-	reserved, failure := stream.server.reserveMemory((*pb.Request)(nil), message, deadline)
+	reservedBytes, failure := stream.server.reserveMemory((*pb.Request)(nil), message, deadline)
 	if failure != nil {
 		tag, kind, err := decodeEnvelope(message)
 		if err == nil {
@@ -168,17 +170,17 @@ func (stream *clientStream) admitMessage(admitted []admittedRequest, message []b
 	}
 	request, err := decodeRequest(message)
 	if err != nil {
-		reserved.release()
+		stream.server.releaseRequest(reservedBytes)
 		return admitted, err
 	}
 	call := streamCall{tag: request.Tag, startTime: startTime, operation: getOperation(request), isDirect: request.Direct}
-	charged, failure := stream.server.admitRequest(stream.caller, request, reserved)
+	chargedBytes, failure := stream.server.admitRequest(stream.caller, request, reservedBytes)
 	if failure != nil {
 		stream.queueResponse(call, &pb.Response{Error: failure})
 		return admitted, nil
 	}
 	return append(admitted, admittedRequest{request, func(response *pb.Response) {
-		charged.release()
+		stream.server.releaseRequest(chargedBytes)
 		stream.queueResponse(call, response)
 	}}), nil
 }

@@ -119,7 +119,7 @@ func (transport framedTransport) receiveBatch() (batch []byte, finish func(), er
 	}
 	inbound, read := transport.inbound, transport.ReadBody
 	if length <= maxUnslottedBytes && inbound.sharedBuffer.tryAcquire(int64(length)) {
-		finish = charge{&inbound.sharedBuffer, int64(length)}.release
+		finish = func() { inbound.sharedBuffer.release(int64(length)) }
 	} else if err := inbound.acquireSlot(transport.lifetime); err != nil {
 		return nil, nil, err
 	} else {
