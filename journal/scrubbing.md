@@ -17,3 +17,6 @@ but only if an operator runs it.
 
 The position is not stored. A restarted node derives its first shard from the clock, so restarts do not starve the later shards.
 A shard with one replica is left alone: finding corruption would stop it, and no peer could rebuild it.
+
+The first version passed a read error on like a compaction's, which stops the node. A review showed that one unreadable sector would then stop
+it again after every restart. Treating the first `EIO` as corruption is worse: an outage of shared storage would discard replicas on many nodes at once.

@@ -1,12 +1,16 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // No client reads a follower's tables, and no compaction those without garbage. The store therefore
@@ -17,12 +21,16 @@ const (
 	scrubStepBytes = 4 << 20
 	// maxScrubPause keeps a step over a nearly empty node from delaying the tables that follow.
 	maxScrubPause = 10 * time.Minute
+	// A failed read is repeated, because a brief outage of shared storage must not discard replicas.
+	scrubRetryDelay, maxScrubFailureCount = time.Minute, 5
 )
 
 type scrubState struct {
 	shardID   identity.ShardID
 	position  lsm.ScrubPosition
 	isRunning bool
+	// failureCount counts the failed attempts at position.
+	failureCount int
 	// nextTime paces the steps, so that all tables take Budgets.ScrubPeriod.
 	nextTime time.Duration
 }
@@ -53,26 +61,46 @@ func (store *Store) startScrub(now time.Duration) {
 		index = int(float64(time.Duration(store.options.Clock.GetPhysicalTime())%period) / float64(period) * float64(len(ids)))
 	}
 	if !isFound {
-		state.shardID, state.position = ids[index%len(ids)], lsm.ScrubPosition{}
+		state.shardID, state.position, state.failureCount = ids[index%len(ids)], lsm.ScrubPosition{}, 0
 	}
 	scrubbed := store.shardsByID[state.shardID].replica
 	view := scrubbed.GetMachine().GetTree().AcquireView()
 	state.isRunning = true
+	position := state.position
 	var storedBytes int64
 	var isDone bool
 	store.runTask(env.TaskBackground, func() (err error) {
 		defer view.Release()
-		storedBytes, isDone, err = view.ScrubTable(&state.position, scrubStepBytes)
+		storedBytes, isDone, err = view.ScrubTable(&position, scrubStepBytes)
 		return err
 	}, func(err error) {
-		store.stats.ScrubbedBytes += uint64(storedBytes)
 		state.isRunning = false
-		state.nextTime = now + time.Duration(min(float64(period)*float64(storedBytes)/float64(tableBytes), float64(maxScrubPause)))
-		if err != nil {
-			store.handleStorageError(scrubbed, err)
+		if err != nil && !store.handleScrubError(scrubbed, err) {
+			state.nextTime = now + scrubRetryDelay
+			return
 		}
+		store.stats.ScrubbedBytes += uint64(storedBytes)
+		state.position, state.failureCount = position, 0
+		state.nextTime = now + time.Duration(min(float64(period)*float64(storedBytes)/float64(tableBytes), float64(maxScrubPause)))
 		if isDone || err != nil {
 			state.shardID, state.position = state.shardID+1, lsm.ScrubPosition{}
 		}
 	})
+}
+
+// handleScrubError reports whether the scrub must leave the shard, rather than repeat the step. It
+// never stops the node. An I/O error that persists is an unreadable sector, and counts as corruption.
+func (store *Store) handleScrubError(scrubbed *replica.Replica, err error) (isFinal bool) {
+	state := &store.maintenance.scrub
+	state.failureCount++
+	isFinal = state.failureCount >= maxScrubFailureCount
+	if isFinal && errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", lsm.ErrCorruption, err)
+	}
+	if errors.Is(err, lsm.ErrCorruption) {
+		store.handleStorageError(scrubbed, err)
+		return true
+	}
+	store.options.Logger.Error("cannot verify a table", "shard", scrubbed.GetShardID(), "attempt", state.failureCount, "error", err)
+	return isFinal
 }

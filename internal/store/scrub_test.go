@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -43,5 +45,29 @@ func TestScrubFindsCorruptionThatNothingReads(t *testing.T) {
 		cluster.waitUntil("the rebuild", period*3/2, func() bool { return damaged.store.GetStats().InstalledSnapshots == expectedCount })
 		require.Equal(t, expectedCount, damaged.store.GetStats().CorruptReplicas)
 		cluster.world.RunFor(time.Second)
+	}
+}
+
+func TestScrubRebuildsOnlyAfterRepeatedReadErrors(t *testing.T) {
+	for failureCount, expectedCount := range map[int]uint64{maxScrubFailureCount - 1: 0, maxScrubFailureCount: 1} {
+		cluster := startTestClusterWithMemory(t, 5, 128<<20)
+		value := makeIncompressibleValue(256 << 10)
+		cluster.put("key", value)
+		cluster.world.RunFor(40 * time.Second)
+		damaged := cluster.listFollowers()[0]
+		damaged.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+			if operation != memfs.OperationRead || !strings.HasSuffix(path, ".table") || failureCount == 0 {
+				return nil
+			}
+			failureCount--
+			return syscall.EIO
+		})
+		for failureCount > 0 {
+			damaged.store.maintenance.scrub.nextTime = 0
+			cluster.world.RunFor(sweepInterval)
+			require.Less(t, cluster.world.GetMonotonicTime(), time.Minute)
+		}
+		cluster.requireValueOnReplica(damaged, "key", cluster.put("other", "value"), value)
+		require.Equal(t, expectedCount, damaged.store.GetStats().CorruptReplicas)
 	}
 }
