@@ -56,6 +56,8 @@ type cluster struct {
 	hasFailed atomic.Bool
 	// isolatedIDs, unless nil, are the nodes on one side of a partition.
 	isolatedIDs atomic.Pointer[[]uint32]
+	// cutLink, unless nil, holds the IDs of two nodes that reach every node but each other.
+	cutLink atomic.Pointer[[]uint32]
 	// crashCount counts the processes that ended without being killed.
 	crashCount atomic.Int64
 }

@@ -12,6 +12,8 @@ const pageHitEvent = "scans served from a cached page"
 var counterEvents = map[string]string{
 	"store_page_cache_hit_count":      pageHitEvent,
 	"store_replicas_outdated_copies":  "probes that exposed an old copy with its witness",
+	"coordinator_relay_count":         "calls relayed",
+	"store_scrubbed_bytes":            "bytes verified in the background",
 	"store_installed_snapshots":       "snapshots installed",
 	"store_engine_compaction_count":   "compactions",
 	"store_engine_copied_block_count": "blocks copied by compactions",

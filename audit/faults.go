@@ -20,6 +20,7 @@ var faults = []fault{
 	{"pause 2", func(run *auditRun, nodes []*node) { run.pauseNodes(nodes[:2]...) }},
 	{"old copy behind a pause", (*auditRun).restoreWhileHoldersPause},
 	{"isolate 2", func(run *auditRun, nodes []*node) { run.isolateNodes(nodes[:2]...) }},
+	{"cut the link between 2 leaders", (*auditRun).cutLeaderLink},
 	{"kill all", func(run *auditRun, nodes []*node) { run.restartNodes(false, nodes...) }},
 	{"wipe 1", (*auditRun).wipeNode},
 	{"pause 4", func(run *auditRun, nodes []*node) { run.pauseNodes(nodes[:4]...) }},
@@ -105,6 +106,8 @@ func (run *auditRun) restartNodes(isReboot bool, nodes ...*node) {
 
 // changeShards splits a shard or moves a replica. A refusal is expected during a fault.
 func (run *auditRun) changeShards() {
+	run.shardChanges.Lock()
+	defer run.shardChanges.Unlock()
 	routes, err := run.pickNode().getRoutes()
 	if err != nil || len(routes.Routes) == 0 {
 		return

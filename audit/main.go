@@ -27,6 +27,8 @@ type auditRun struct {
 	lastWriteID atomic.Uint64
 	// retries are the duplicates and late retries in progress.
 	retries sync.WaitGroup
+	// shardChanges is held during a split or move command, and by a fault that excludes those.
+	shardChanges sync.Mutex
 	// erasedValues were reported erased. The record's mutex guards them.
 	erasedValues [][]byte
 }

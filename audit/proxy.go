@@ -41,16 +41,19 @@ func (cluster *cluster) forwardConnection(incoming net.Conn, target *node) {
 			return
 		}
 		dialerID := binary.LittleEndian.Uint32(hello[peerIDOffset:])
-		isPartitioned = func() bool {
-			isolated := cluster.isolatedIDs.Load()
-			return isolated != nil && slices.Contains(*isolated, dialerID) != slices.Contains(*isolated, target.id.Load())
-		}
+		isPartitioned = func() bool { return cluster.isLinkDown(dialerID, target.id.Load()) }
 	}
 	go func() {
 		defer incoming.Close()
 		_, _ = io.Copy(stallingWriter{incoming, isPartitioned}, outgoing) // Either side may close.
 	}()
 	_, _ = io.Copy(stallingWriter{outgoing, isPartitioned}, reader)
+}
+
+func (cluster *cluster) isLinkDown(fromID, toID uint32) bool {
+	isolated, cut := cluster.isolatedIDs.Load(), cluster.cutLink.Load()
+	return isolated != nil && slices.Contains(*isolated, fromID) != slices.Contains(*isolated, toID) ||
+		cut != nil && slices.Contains(*cut, fromID) && slices.Contains(*cut, toID)
 }
 
 // stallingWriter holds its bytes for as long as the partition lasts, as TCP does.

@@ -26,12 +26,13 @@ const (
 	promiseImport        promise = "import"
 	promiseLimits        promise = "limits"
 	promiseRecovery      promise = "recovery"
+	promiseLinks         promise = "links"
 	maxPrintedPerPromise         = 5
 )
 
 var promises = []promise{
 	promiseRule, promiseReplicas, promiseFreshness, promiseWriteOrder, promiseCutoff, promiseRetries, promisePreconditions,
-	promiseNames, promiseReceipts, promiseErasure, promiseImport, promiseLimits, promiseRecovery,
+	promiseNames, promiseReceipts, promiseErasure, promiseImport, promiseLimits, promiseRecovery, promiseLinks,
 }
 
 // report collects the results of the checks. It is safe for concurrent use.
