@@ -68,7 +68,8 @@ type Executor interface {
 	// PauseTask blocks the calling task for up to duration, to spread its work. Nothing may depend on
 	// it: it returns at once in the simulation, and while the node stops.
 	PauseTask(duration time.Duration)
-	// IsSaturated reports whether the node has recently lacked cores. Only the pauses of tasks may depend on it.
+	// IsSaturated reports whether tasks should yield their cores to requests, because the node lacks cores.
+	// Only the pauses of tasks may depend on it.
 	IsSaturated() bool
 }
 

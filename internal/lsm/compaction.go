@@ -3,6 +3,7 @@ package lsm
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 const (
 	defaultFanIn = 4
+	// maxMergeEntryBytes bounds a merge of tables with large values, which holds one entry of each in memory.
+	maxMergeEntryBytes = 32 << 20
 	// Tables are rewritten for space once this fraction of their bytes is garbage.
 	maxGarbageFraction, maxToleratedGarbageFraction = 0.3, 0.5
 
@@ -91,7 +94,31 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 		}
 		newerBytes += live.spanBytes
 	}
-	return inputs, float64(len(current.tables))
+	return limitMergeInputs(inputs, fanIn), float64(len(current.tables))
+}
+
+// limitMergeInputs returns as many adjacent tables as maxMergeEntryBytes permits, and at least fanIn. Of
+// the choices, it takes that with the fewest bytes.
+func limitMergeInputs(tables []liveTable, fanIn int) (selected []liveTable) {
+	var entryBytes uint64
+	for _, live := range tables {
+		entryBytes = max(entryBytes, live.file.RawBytes/max(live.file.EntryCount, 1))
+	}
+	count := max(int(maxMergeEntryBytes/max(entryBytes, 1)), fanIn)
+	if count >= len(tables) {
+		return tables
+	}
+	lowestBytes := int64(math.MaxInt64)
+	for start := range len(tables) - count + 1 {
+		var totalBytes int64
+		for _, live := range tables[start : start+count] {
+			totalBytes += live.spanBytes
+		}
+		if totalBytes < lowestBytes {
+			selected, lowestBytes = tables[start:start+count], totalBytes
+		}
+	}
+	return selected
 }
 
 func containsFile(tables []liveTable, file *tableFile) bool {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 )
 
 const (
@@ -41,6 +42,20 @@ func (budget *byteBudget) tryAcquire(byteCount int64) bool {
 }
 
 func (budget *byteBudget) release(byteCount int64) { budget.usedBytes.Add(-byteCount) }
+
+// minBacklogBytes is the charge of about 2,000 small requests.
+const minBacklogBytes = 2 << 20
+
+// backlogAwareExecutor keeps tasks from yielding to a backlog of requests. That would shorten no wait
+// for long, and leave their work for the end of the overload.
+type backlogAwareExecutor struct {
+	env.Executor
+	requestBudget *byteBudget
+}
+
+func (executor backlogAwareExecutor) IsSaturated() bool {
+	return executor.Executor.IsSaturated() && executor.requestBudget.usedBytes.Load() < minBacklogBytes
+}
 
 // getRequestBudget returns the budget of a request that needs byteCount.
 func (server *Server) getRequestBudget(byteCount int64) *byteBudget {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 )
 
 // encodeEmptyElements returns count empty elements of a repeated field.
@@ -127,4 +128,15 @@ func TestRuntimeLimitLeavesSpaceForTheExecutable(t *testing.T) {
 	for memoryMiB, expectedMiB := range map[int64]int64{64: 52, 128: 104, 512: 456, 65536: 65256} {
 		require.Equal(t, expectedMiB, getRuntimeLimit(memoryMiB<<20)>>20)
 	}
+}
+
+type saturatedExecutor struct{ env.Executor }
+
+func (saturatedExecutor) IsSaturated() bool { return true }
+
+func TestTasksDoNotYieldToABacklogOfRequests(t *testing.T) {
+	executor := backlogAwareExecutor{saturatedExecutor{}, &byteBudget{limitBytes: 1 << 30}}
+	require.True(t, executor.IsSaturated())
+	require.True(t, executor.requestBudget.tryAcquire(minBacklogBytes))
+	require.False(t, executor.IsSaturated())
 }

@@ -210,7 +210,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{server.executor, &server.unflushedStreams})
+	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushedStreams})
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}
