@@ -69,7 +69,7 @@ time. With `--memory 512MiB` per node and 8 s of 16 MiB writes, one run each:
 | 64 unary, a connection each | 1,067 MiB | 628 MiB | 10 | 62 |
 | 32 Go clients, gRPC stream | 776 MiB | 579 MiB | 66 | 90 |
 
-Each gRPC connection may still buffer 3 MiB without a slot, which explains the second row.
+Each gRPC connection may still buffer 3 MiB without a slot, which explains the second row. [A later round](memory-limit.md) bounded that too.
 
 ## Writes that waited 30 s
 

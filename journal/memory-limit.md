@@ -1,0 +1,54 @@
+# Keeping a node within its memory
+
+## Problem
+
+Nodes passed `--memory` in three known cases. `BenchmarkMemory` reproduced two of them through every interface, and found
+more. Figures are the peak resident MiB of the worst of five nodes, one run per interface, on a busy machine.
+
+| Case | Limit | Before | After |
+|---|---|---|---|
+| 8 million empty mutations | 256 | 543 to 572, refused after 5 to 11 s | 44 to 59, after 0.2 to 0.5 s |
+| The largest valid write of tiny keys | 256 | 232 to 236 | 216 to 236 |
+| The same across shards | 256 | 326 to 546 | 303 to 429 |
+| 16 callers with that write | 512 | 660 to 1,051 | 470 to 477 |
+| 64 callers with 16 MiB | 512 | 502 to 654 | 451 to 489 |
+| The same across shards | 512 | 620 to 780 | 482 to 514 |
+| 13 times as much data as memory | 128 | 129 | 121 |
+
+## Causes, in the order in which I found them
+
+1. **Decoding came before every check.** A mutation of 2 bytes decodes to 104. The server now counts operations on the wire, by the
+   message's descriptor, so that a repeated `write` field or an administrative request cannot bypass it. The count is also the
+   request's charge: the budget had seen 8 MB of a request that took 100.
+2. **A refusal freed the slot for the next 16 MiB**, so a node read and discarded them as fast as it could. A large request now waits
+   for its budget while it holds the slot. That would keep the common budget full for good, so large requests have their own.
+3. **Each gRPC connection buffered 3 MiB without a slot.** The allowance is now the free part of one shared buffer.
+4. **The leader held an entry six times**: in the builder, as the entry and in four peer queues. The queues now share parts above 1 MiB,
+   and the entry takes the builder's buffer. Raft still clones it once.
+
+I made these four together and expected to be done. They fixed the first and fourth row, and unary 16 MiB calls (616 to 497). Go clients
+got worse, 514 to 759, and acknowledged more writes. Heap profiles at the peak showed that requests were not the cause:
+
+5. **Compactions held 350 MiB**, two copies of a 4 MiB block for each input, and pooled cursors kept them afterwards. A raw large block now
+   aliases its read buffer, and closing drops it. With the lower limit of item 7, that gave 482.
+6. A later run reached 607 again: **one merge had 41 inputs**. Merges by size now take 32 MiB of mean entries, or four tables: 471 to 489 in eight runs.
+7. **The executable has 22 MiB resident**, and a 128 MiB node left it 16. Leaving it 32 gave a peak of 115, but only 96 MiB for
+   about 75 of budgets; I kept 24.
+
+## What is left
+
+A cross-shard write of 838,860 keys is decoded on every replica, 88 MiB for the pending record and 36 for a prepared part. The leader
+also kept the original request (126 MiB) and a span for each key (51 MiB). Dropping both took 512 MiB nodes from 447-529 to 340-460.
+To fit in 256 MiB, pending writes would have to stay encoded.
+
+Dropping the original broke relays, which pass it on, for writes above 1,024 mutations. A model's review found that within minutes.
+
+## A client that stalls within a message
+
+On the framed stream it held its slot for 27 s. A shorter timeout would close slow links that harm nobody. Taking only the slot, as gRPC
+connections do, would leave 17 MiB per stalled client outside every budget. The node now closes such a connection after a second
+without progress, and only while another waits. Each stalled client in the queue still costs the others that second.
+
+## Cost on the main job
+
+MAINJOB
