@@ -51,4 +51,15 @@ without progress, and only while another waits. Each stalled client in the queue
 
 ## Cost on the main job
 
-MAINJOB
+Rows/s per core of `messaging` at 150,000 rows/s on memory files, for 20 s after 20 s of warm-up, in alternating runs with and without these
+changes and [the yielding compactions](overload-recovery.md). A star marks a run whose write p99 was over 200 ms; stalls make batches
+larger and cheaper.
+
+| Round | Without | With |
+|---|---|---|
+| First | 30,596, 31,635\*, 27,917\* | 29,913, 27,346, 23,347 |
+| Final | 21,790, 24,197, 25,821\* | 21,610, 23,699, 21,718 |
+
+Two clusters side by side see the same machine. At first the changes lost 1.4 to 2.9% there, partly for a larger closure and a regrown
+list for each batch of requests. Without those, the differences were -1.7% and +3.2%; a third pair stalled for seconds on both sides.
+A loss of 1 to 2% is likely.

@@ -11,17 +11,17 @@ work lengthens the batches, and the backlog of an overload was paid at 32 MiB/s 
 
 ## Options
 
-The machine had a load average of 30 to 70, and the same build's peak varied from 100,000 to 190,000 rows/s. Small counts prove little.
+The machine had a load average of 30 to 70, and the peak varied from 58,000 to 201,000 rows/s. Small counts prove little.
 
 | Compaction rate | Runs | Write p99 afterwards, ms | Share of peak served |
 |---|---|---|---|
 | Unchanged | 8 | 35, 43, 63, 69, 90, 93, 186, 272 | 76 to 95% |
 | Always the backlog over 40 s | 2 | 44, 334 | 72 and 94% |
-| A third of the rate while threads wait for cores | 8 | 62, 73, 88, 105, 481, 494, 668, 696 | 71 to 93% |
+| A third of the rate while threads wait for cores | 9 | 53, 62, 73, 88, 105, 481, 494, 668, 696 | 71 to 112% |
 | That, over 30 s unless it erases | 3 | 56, 107, 823 | 61 to 87% |
 | A third, except during a backlog of requests (kept) | 10 | 31, 38, 46, 54, 63, 86, 112, 118, 125, 140 | 80 to 92%, and two runs with a low peak |
 
-Six more runs of the unchanged rate, on earlier commits, had 141 to 233 ms.
+Seven more runs of the unchanged rate, on earlier commits, had 141 to 598 ms.
 
 I committed the third row after its first runs looked good. Alternating runs then showed that it was worse than no change. It also yields
 while the peak is measured, so the peak rose from 140,000 to 160,000 rows/s on borrowed time, while the rate under overload stayed
