@@ -75,7 +75,60 @@ The auditor itself needed four corrections:
 - One run lost its two paused nodes at once, without a message. The shell that had started it in the background had ended, and stopped
   processes then got `SIGHUP`; two `sleep` processes reproduced that. Later runs were in the foreground.
 
+## The third review
+
+It covered every change from `d132933` to `df2a50d`, and is model-labelled too. It found no wrong answer, lost write or
+broken erasure. Each of the first two defects below arose where a new change met other code.
+
+| Defect | Evidence | State |
+|---|---|---|
+| A handler dropped a write of over 1,024 mutations to save memory, and with it the request to relay it | A simulation with one link cut: 1,024 mutations succeeded, and 1,025 never did | Fixed |
+| The scrub passed `EIO` on like a compaction, so one unreadable sector stopped the node | A store test with failing reads | [Fixed](scrubbing.md) |
+| A large write's ID shared an allocation with its mutations, so keeping only the ID freed nothing | Reading | Fixed |
+| A write waits up to 7.5 s after a cut that liveness is slow to report | The auditor; then the simulation | Open |
+| A shard stays without a leader for up to 34 s after two voters resume from a pause | The auditor's timeline | Open |
+
+**The slow relay.** In the failed run, one end of the cut link never reported the other as down: earlier pauses had raised its timeout. In the
+simulation, with heartbeats passing both ways, a node that leads the home shard times out on its own call and on the prepare, both at 2.5 s.
+Its retry then tries the followers in turn, and one is the unreachable node, now with a timeout of 5 s. A write from the other end takes two
+timeouts of 2.5 s in sequence. Relaying after 500 ms without a heartbeat, whatever the raised timeout, should remove both; that is untried.
+
+**The slow election.** One fault took 27 s instead of 10, with thousands of aborted writes. A first comparison suggested a regression, and
+the PreVotes that no longer wait for a sync were the suspect. Both guesses were wrong:
+
+| Build | Trials of that fault | Recoveries above 5 s |
+|---|---|---|
+| `d132933`, first sample | 19 | 0 |
+| `d132933`, second sample | 45 | 4, of 8 to 26 s; one more waited for an operator, because three voters counted as having lost data |
+| `df2a50d` | 43 | 3, of 9 to 34 s |
+| `df2a50d` with PreVotes that wait | 27 | 2, of 24 and 28 s |
+
+`status` mostly showed four verified voters and no leader. Only the two resumed voters have the whole log, and the pause scales their
+election timeout up to 40 s, so one failed campaign would explain it. That is not confirmed.
+
+These suspicions were wrong:
+
+| Suspicion | Why not |
+|---|---|
+| The empty entries of a campaign hide a membership change | Raft 3.7.0 reads unstable entries from its own memory, and joint changes are explicit, so it appends none itself |
+| A PreVote's answer before the sync exposes a term or vote that is then lost | It changes no durable state, and `MsgVote` still waits |
+| A relay turns a logged write into "not applied" | It forwards only after `NOT_LEADER`, which precedes logging, and its own timeout is an unknown outcome |
+| A relayed report arrives late, and closes an erasure epoch | A report is immutable, and counts only for its own epoch |
+| A block that aliases a cursor's window, or a part that the send queues share, is overwritten | Neither large buffer is reused while it is referenced |
+| A merge of some middle tables drops a point delete too early | It checks every table outside its inputs |
+
+The new check `links` ran four times. With a limit of 15 s it passed on the build that did not relay large writes, probably because a split or
+a move changed a leader. With 5 s and without those commands, it failed on that build, passed on the fix, and failed once in the default run.
+
 ## Changed fault tests
+
+### After `d132933`
+
+| Change | Verdict |
+|---|---|
+| A stalled framed client must lose its slot, where the test required that it keeps it | It follows the new behavior. |
+| The tests of decoding a batch use the new decoder | The fuzz test skips no size, which is stricter. The test of many requests no longer asserts that 4,096 are decoded at a time, which is **weaker**. |
+| Every simulation seed also scrubs | Stricter. |
 
 ### After `0517afa`
 
