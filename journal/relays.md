@@ -27,3 +27,10 @@ polled while it waits, and given up after 300 ms of silence.
 Raft messages are not relayed. A follower that is cut off from its leader receives no entries, and so delays the report of
 erasures like an unreachable node. The directory's orders go straight to a shard's leader, so a move of that shard waits for the link or for a new leader. A purge's size
 check asks the leader first, which costs 1 s if liveness does not report the cut.
+
+## Raised timeouts hid a cut link
+
+The audit had one write wait over 5 s. Four nodes had been paused shortly before, so every failure timeout was raised, and both ends of
+the cut link still counted each other as live. Each of up to three attempts then ran into its own timeout. A call now takes a relay
+once its target has been silent for the shortest timeout, 500 ms. In the simulation, a write that is sent at the moment of the cut takes
+under 3 s, and the next under 100 ms.

@@ -50,15 +50,18 @@ func (call *shardCall) selectNode(route *pb.Route) (node identity.NodeID, isRela
 		call.retry.SelectNode(route, coordinator.options.Liveness.IsLive) // The backoff depends on route.
 		return call.replicaNode, false
 	}
-	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != 0 && !coordinator.checkReachable(leader) {
-		canRelay := func(node identity.NodeID) bool {
-			return node != coordinator.options.NodeID && coordinator.checkReachable(node)
-		}
+	// A raised timeout protects leaderships. A detour costs little, so it does not wait for that timeout.
+	liveness, leader := coordinator.options.Liveness, identity.NodeID(route.GetLeaderNodeId())
+	isReachable := func(node identity.NodeID) bool { return coordinator.checkReachable(node) && !liveness.IsSilent(node) }
+	if leader != 0 && !isReachable(leader) {
+		canRelay := func(node identity.NodeID) bool { return node != coordinator.options.NodeID && isReachable(node) }
 		if node = call.retry.SelectNode(route, canRelay); node != 0 {
 			return node, true
 		}
+	} else if leader != 0 {
+		return call.retry.SelectNode(route, isReachable), false
 	}
-	return call.retry.SelectNode(route, coordinator.options.Liveness.IsLive), false
+	return call.retry.SelectNode(route, liveness.IsLive), false
 }
 
 // relayRequest passes a request that the local follower has refused on to the leader of route, if

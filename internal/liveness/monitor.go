@@ -154,6 +154,12 @@ func (monitor *Monitor) IsLive(node identity.NodeID) bool {
 	return state == nil || state.isLive
 }
 
+// IsSilent reports whether node would be down under the shortest timeout, however most nodes stall.
+func (monitor *Monitor) IsSilent(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && !monitor.isResponsive(state, Timeout)
+}
+
 // IsOneWay reports whether node is heard, but is down because it does not hear this node.
 func (monitor *Monitor) IsOneWay(node identity.NodeID) bool {
 	state := monitor.peers[node]
@@ -242,7 +248,7 @@ func (monitor *Monitor) runTick() {
 	monitor.hasTicked = true
 	monitor.updateTimeout()
 	for _, state := range monitor.sortedPeers {
-		if state.watchCount > 0 && !monitor.isResponsive(state) {
+		if state.watchCount > 0 && !monitor.isResponsive(state, monitor.stats.Timeout) {
 			monitor.setLive(state, false)
 		}
 	}
@@ -263,9 +269,9 @@ func (monitor *Monitor) runTick() {
 
 // isResponsive rounds each timeout to the nearest tick. It allows confirmedAt one more interval,
 // for which the peer may hold a confirmation.
-func (monitor *Monitor) isResponsive(state *peer) bool {
+func (monitor *Monitor) isResponsive(state *peer, timeout time.Duration) bool {
 	now := monitor.getActiveTime() + HeartbeatInterval/2
-	return now-state.heardAt < monitor.stats.Timeout && now-state.confirmedAt < monitor.stats.Timeout+HeartbeatInterval
+	return now-state.heardAt < timeout && now-state.confirmedAt < timeout+HeartbeatInterval
 }
 
 // updateClockReference takes the median of the own and the peers' wall times. A peer that is down

@@ -52,8 +52,17 @@ func FuzzRequestBatchEqualsTheGeneratedDecoding(f *testing.F) {
 	})
 }
 
-func TestManyRequestsAreAllAnswered(t *testing.T) {
+func TestManyRequestsAreDecodedInPartsAndAllAnswered(t *testing.T) {
 	const requestCount = 3*maxDecodedRequestCount + 1
+	idleServer, _ := startStreamServer(t, 1<<30, func(*pb.Request, func(*pb.Response)) {})
+	encoded, err := newGetBatch(requestCount).MarshalVT()
+	require.NoError(t, err)
+	rest, err := (&clientStream{server: idleServer}).admitRequests(encoded, 0)
+	require.NoError(t, err)
+	undecoded, err := decodeBatch(rest)
+	require.NoError(t, err)
+	require.Len(t, undecoded.Requests, requestCount-maxDecodedRequestCount)
+
 	_, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
 	stream, err := client.Stream(t.Context())
 	require.NoError(t, err)

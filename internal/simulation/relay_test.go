@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -148,4 +149,65 @@ func TestDirectoryFollowerCallsTheServiceWithoutALinkToItsLeader(t *testing.T) {
 		}))
 		require.True(scenario.t, scenario.findShard(identity.DirectoryShardID).infos[leader.id].IsLeader)
 	})
+}
+
+func TestWriteWithManyMutationsIsRelayed(t *testing.T) {
+	for _, mutationCount := range []int{1024, 1025} {
+		t.Run(fmt.Sprint(mutationCount), func(t *testing.T) {
+			runScenario(t, nil, func(scenario *scenario) {
+				scenario.putKey(1, 1)
+				voters := scenario.listVoters()
+				leader, gateway := voters[0], voters[1]
+				scenario.world.SetBlocked(leader.id, gateway.id, true)
+				scenario.world.SetBlocked(gateway.id, leader.id, true)
+				scenario.runFor(2 * time.Second)
+				write := &pb.WriteRequest{}
+				for index := range mutationCount {
+					write.Mutations = append(write.Mutations, &pb.Mutation{Key: fmt.Appendf(makeKey(1), "x%05d", index), Delete: true})
+				}
+				var response *pb.Response
+				gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(result *pb.Response) { response = result }) })
+				scenario.runFor(20 * time.Second)
+				require.NotNil(scenario.t, response)
+				require.Nil(scenario.t, response.Error)
+			})
+		})
+	}
+}
+
+func TestRaisedTimeoutsDoNotDelayTheRelay(t *testing.T) {
+	for _, homePosition := range []uint32{1, 2} {
+		t.Run(fmt.Sprint(homePosition), func(t *testing.T) {
+			runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+				gateway, other := scenario.machines[0], scenario.machines[1]
+				scenario.putAcrossShards()
+				for _, machine := range scenario.machines {
+					machine.process.Pause()
+				}
+				scenario.runFor(5 * time.Second)
+				for _, machine := range scenario.machines {
+					machine.process.Resume()
+				}
+				scenario.runFor(2 * time.Second)
+				scenario.transferLeader(firstShard, gateway)
+				scenario.transferLeader(firstShard+1, other)
+				scenario.putAcrossShards()
+				require.Greater(scenario.t, gateway.node.Liveness.GetStats().Timeout, 5*time.Second)
+				scenario.world.SetBlocked(gateway.id, other.id, true)
+				scenario.world.SetBlocked(other.id, gateway.id, true)
+				// The first write is sent before any node can know of the cut, so one attempt times out.
+				for _, limit := range []time.Duration{3 * time.Second, 100 * time.Millisecond} {
+					write := &pb.WriteRequest{HomePosition: homePosition}
+					for _, index := range []int{1, 9} { // The checker does not see this write, so it deletes absent keys.
+						write.Mutations = append(write.Mutations, &pb.Mutation{Key: append(makeKey(index), 'x'), Delete: true})
+					}
+					var response *pb.Response
+					gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(result *pb.Response) { response = result }) })
+					scenario.runFor(limit)
+					require.NotNil(scenario.t, response, "no response within %v", limit)
+					require.Nil(scenario.t, response.Error)
+				}
+			})
+		})
+	}
 }
