@@ -76,3 +76,10 @@ At five times the peak, waits still reached 10 s after the client had begun to r
 backlog outlasted the 5 s allowed. A connection may queue without limit for 10 s, for the sake of outages, and earned those 10 s again
 as soon as it had drained. Remembering the overload per connection changed nothing: the backlog moved to the next one.
 Remembered per client, the longest wait in the last 7 s of the overload was 2.7 s, in one run.
+
+## A campaign that nobody heard
+
+After a stall of most nodes, the backoff between campaigns is 20 to 40 s. If the only voters with the whole log campaigned while the
+others were down or unverified, the shard waited that long, although the others soon campaigned themselves and were refused. A pre-candidate
+now answers such a campaign by repeating its own request, which Raft cannot tell from a delayed message. A shorter backoff would have
+brought back the endless elections of [starved nodes](starved-nodes.md).

@@ -286,6 +286,13 @@ func (replica *Replica) observeCandidate(message *Message) {
 		if replica.election.attemptCount == 1 && replica.isBetterCandidate(message.Raft, replica.id, index, term) {
 			replica.election.hasYielded = true
 		}
+	case message.Raft.GetType() == raftpb.MsgPreVote && replica.raft.BasicStatus().RaftState == raft.StatePreCandidate:
+		// A candidate that this replica refuses may have been down or unverified during its campaign.
+		// The request is repeated, as if the network had delayed it, because the next campaign may be far off.
+		if index, term := replica.getLastEntry(); !replica.isLogUpToDate(message.Raft) {
+			replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), To: new(uint64(message.From)),
+				Term: new(replica.hardState.Term + 1), Index: &index, LogTerm: &term})
+		}
 	}
 }
 

@@ -167,7 +167,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
-		Rejoins: metadata.Rejoins,
+		Rejoins: metadata.Rejoins, Splits: metadata.Splits,
 	}
 	return state.indexRecords()
 }
@@ -177,7 +177,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold),
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
-		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins,
+		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, Splits: state.Splits,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

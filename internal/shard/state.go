@@ -36,6 +36,8 @@ type State struct {
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
+	// Splits are the entries of the shard's last maxRecordedSplitCount splits, in log order.
+	Splits []*shardpb.LogPosition
 }
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or

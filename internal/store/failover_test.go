@@ -9,7 +9,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // measureWriteGap writes to every node each 5 ms, injects a fault, and returns the time until a later write is acknowledged.
@@ -119,4 +121,33 @@ func TestCampaignDoesNotReadTheBacklog(t *testing.T) {
 	}
 	require.Equal(t, value, cluster.get("key"))
 	require.Greater(t, countReads(), previousCount, "the backlog must exceed the entry cache")
+}
+
+// A stall of all nodes lengthens the backoff to tens of seconds. The only electable voter campaigns
+// while the others do not answer.
+func TestVotersThatReturnDoNotWaitForTheNextCampaign(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		node.process.Pause()
+	}
+	cluster.world.RunFor(5 * time.Second)
+	for _, node := range cluster.nodes {
+		node.process.Resume()
+	}
+	cluster.world.RunFor(2 * time.Second)
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		return channel != transport.ChannelReplica || to == leader.id || to == followers[0].id
+	})
+	require.Nil(t, cluster.sendRequest(leader, cluster.makePut("key", "uncommitted"), time.Second))
+	leader.kill()
+	cluster.world.RunFor(time.Second)
+	for _, node := range followers[1:] {
+		node.kill()
+	}
+	cluster.world.SetFilter(nil)
+	cluster.startNode(followers[1])
+	cluster.startNode(followers[2])
+	cluster.waitUntil("a leader", 2*time.Second, func() bool { return cluster.findLeader(testShardID) != nil })
+	require.Equal(t, "value", cluster.get("first"))
 }

@@ -132,6 +132,8 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case local == nil:
 	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
 		return makeRefusal("the node holds another replica of the shard")
+	case local.replica != nil && local.replica.CommitLoggedSplits(snapshot.state):
+		return makeRefusal("the replica first applies a split from its log")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // A shard serves nothing while a split flushes its write buffer, so every replica flushes it first.
@@ -32,4 +34,46 @@ func TestSplitFlushesTheWriteBuffersFirst(t *testing.T) {
 	for index, node := range cluster.nodes {
 		require.Equal(t, previousCounts[index]+1, node.store.GetStats().Replicas.Checkpoints, "node %d", node.id)
 	}
+}
+
+// Three replicas log a row and a split. One of them fails before it learns of the commit, and returns
+// after the log is truncated. The parent's snapshot has no split-off rows, so it must not replace them.
+func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 5)
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	late, holder := followers[0], followers[1]
+	followers[2].kill()
+	followers[3].kill()
+	cluster.put("z", "split off")
+	// The late replica receives nothing after the split's entry.
+	info, _ := late.findReplica(testShardID)
+	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
+		current, _ := late.findReplica(testShardID)
+		return to != late.id || channel != transport.ChannelReplica || current.LastIndex == info.LastIndex
+	})
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.Split(testShardID, [][]byte{[]byte("m")}, []identity.ShardID{childID}, done)
+	})
+	_, hasChild := late.findReplica(childID)
+	require.False(t, hasChild)
+	late.kill()
+
+	// No snapshot of the child arrives anywhere, as if its two holders were about to lose their disks.
+	for _, node := range []*testNode{leader, holder} {
+		cluster.waitUntil("the child", time.Second, func() bool { return node.store.shardsByID[childID] != nil })
+		node.process.Post(func() { node.store.stopReplica(node.store.shardsByID[childID], func() {}) })
+	}
+	cluster.world.SetFilter(nil)
+	cluster.startNode(followers[2])
+	value := makeIncompressibleValue(8 << 10)
+	for index := range 400 {
+		cluster.put(fmt.Sprintf("a%03d", index), value)
+		cluster.world.RunFor(5 * time.Millisecond)
+	}
+	cluster.startNode(late)
+	cluster.waitUntil("the snapshot", 5*time.Second, func() bool { return late.store.GetStats().InstalledSnapshots > 0 })
+	child, hasChild := late.findReplica(childID)
+	require.True(t, hasChild)
+	require.Positive(t, child.Bytes)
 }

@@ -1155,8 +1155,10 @@ type Metadata struct {
 	RequestThreshold uint64           `protobuf:"fixed64,11,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	Clients          []*ClientResults `protobuf:"bytes,12,rep,name=clients,proto3" json:"clients,omitempty"`
 	Rejoins          []*RejoinRecord  `protobuf:"bytes,13,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The entries of the shard's latest splits, in log order.
+	Splits        []*LogPosition `protobuf:"bytes,14,rep,name=splits,proto3" json:"splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -1280,6 +1282,66 @@ func (x *Metadata) GetRejoins() []*RejoinRecord {
 	return nil
 }
 
+func (x *Metadata) GetSplits() []*LogPosition {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+// LogPosition identifies a log entry.
+type LogPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // ClientResults is the deduplication state of one client.
 type ClientResults struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1356,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1368,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1381,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1367,7 +1429,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1441,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1454,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -1510,7 +1572,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1c\n" +
-	"\tprincipal\x18\x06 \x01(\tR\tprincipal\"\xfb\x04\n" +
+	"\tprincipal\x18\x06 \x01(\tR\tprincipal\"\xb3\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1525,7 +1587,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tidemark.shard.v1.ReceiptR\breceipts\x12+\n" +
 	"\x11request_threshold\x18\v \x01(\x06R\x10requestThreshold\x12:\n" +
 	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\x129\n" +
-	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xe0\x01\n" +
+	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x126\n" +
+	"\x06splits\x18\x0e \x03(\v2\x1e.tidemark.shard.v1.LogPositionR\x06splits\"7\n" +
+	"\vLogPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe0\x01\n" +
 	"\rClientResults\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x12:\n" +
@@ -1550,7 +1616,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -1569,18 +1635,19 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*PreparedWrite)(nil),                // 14: tidemark.shard.v1.PreparedWrite
 	(*Receipt)(nil),                      // 15: tidemark.shard.v1.Receipt
 	(*Metadata)(nil),                     // 16: tidemark.shard.v1.Metadata
-	(*ClientResults)(nil),                // 17: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 18: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 19: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 20: tidemark.v1.RequestId
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 21: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 22: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 23: tidemark.v1.Error
-	(*tidemarkpb.Span)(nil),              // 24: tidemark.v1.Span
-	(tidemarkpb.ErrorCode)(0),            // 25: tidemark.v1.ErrorCode
+	(*LogPosition)(nil),                  // 17: tidemark.shard.v1.LogPosition
+	(*ClientResults)(nil),                // 18: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 19: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 20: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 21: tidemark.v1.RequestId
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 22: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 23: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 24: tidemark.v1.Error
+	(*tidemarkpb.Span)(nil),              // 25: tidemark.v1.Span
+	(tidemarkpb.ErrorCode)(0),            // 26: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	19, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	20, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	3,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -1591,31 +1658,32 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	8,  // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
 	9,  // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
 	10, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
-	19, // 11: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	20, // 12: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	20, // 13: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	20, // 14: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	21, // 15: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	22, // 16: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	20, // 11: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	21, // 12: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	21, // 13: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	21, // 14: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	22, // 15: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	23, // 16: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	11, // 17: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	19, // 18: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	23, // 19: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	19, // 20: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	20, // 21: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	24, // 22: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	22, // 23: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	20, // 18: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	24, // 19: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	20, // 20: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	21, // 21: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	25, // 22: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	23, // 23: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
 	13, // 24: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
 	14, // 25: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
 	15, // 26: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	17, // 27: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	18, // 27: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	11, // 28: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	18, // 29: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	25, // 30: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 29: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
+	19, // 30: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	26, // 31: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -1642,7 +1710,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
