@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // An election can depend on state that only a leader would send. A voter has no replica, because a
@@ -58,21 +56,4 @@ func (replica *Replica) handleApplied(message *Message) {
 func (replica *Replica) commitMatchingLog(index uint64) {
 	replica.host.stats.PeerCommits++
 	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(replica.hardState.Term), Commit: new(index)})
-}
-
-// CommitLoggedSplits reports whether the log holds an unapplied split that a peer's state has applied,
-// and makes the replica apply it. Until then that state must not replace the replica's: it lacks the
-// split-off rows, whose only copies may be on the majority that logged the split.
-func (replica *Replica) CommitLoggedSplits(peerState *shard.State) (hasUnappliedSplit bool) {
-	for _, split := range peerState.Splits {
-		if term, _ := replica.group.Term(split.Index); term == split.Term && split.Index > replica.state.AppliedIndex {
-			hasUnappliedSplit = true
-			replica.host.Loop.Post(func() {
-				if replica.processReady(); !replica.isClosed && split.Index > replica.hardState.Commit {
-					replica.commitMatchingLog(split.Index)
-				}
-			})
-		}
-	}
-	return hasUnappliedSplit
 }

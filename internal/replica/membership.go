@@ -128,7 +128,7 @@ func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
 	current := replica.state.Descriptor
 	for _, peer := range previous.Replicas {
 		if peer.GetReplicaID() != replica.id && current.FindReplica(peer.GetNode()).GetId() != peer.Id {
-			replica.sendMessage(peer.GetReplicaID(), &Message{Kind: KindRemoved})
+			replica.sendRemoval(peer.GetReplicaID())
 		}
 	}
 	for _, peer := range current.Replicas {

@@ -185,13 +185,13 @@ func (replica *Replica) broadcastMessage(message Message) {
 // HandleMessage processes a message that is addressed to this replica.
 func (replica *Replica) HandleMessage(message *Message) {
 	if message.Kind == KindRemoved {
-		replica.host.Listener.OnRemoved(replica)
+		replica.handleRemoval(message)
 		return
 	}
 	if replica.hasLeft(message.From) {
 		// A corrupt replica sends only KindMissing, and keeps its tables until it learns of its removal.
 		if message.Kind != KindErased {
-			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
+			replica.sendRemoval(message.From)
 		}
 		return
 	}

@@ -20,6 +20,8 @@ const (
 	// childCampaignDelay leaves the first election of a split's child to the parent's leader.
 	childCampaignDelay = 300 * time.Millisecond
 	maxEarlyVoteCount  = 1024
+	// splitQueryTimeout bounds postponeRemoval, because every peer that the replica knows may have left too.
+	splitQueryTimeout = 10 * time.Second
 )
 
 // openReplica reserves the machine's span and opens its replica, which is not yet started.
@@ -85,7 +87,7 @@ func (store *Store) stopReplica(local *localShard, done func()) {
 // no snapshot creates it again: with their erased peers back, the replicas that missed a move could
 // elect a second leader. The log records go last, so that a crash cannot make a voter forget them.
 func (store *Store) removeShard(local *localShard) {
-	if local.isBusy {
+	if local.isBusy || store.postponeRemoval(local) {
 		return
 	}
 	store.options.Logger.Debug("removing replica", "shard", local.id)
@@ -103,6 +105,23 @@ func (store *Store) removeShard(local *localShard) {
 			store.releaseShard(local)
 		})
 	})
+}
+
+// postponeRemoval reports whether the replica must first learn if a split in its log was committed.
+func (store *Store) postponeRemoval(local *localShard) bool {
+	now := store.options.Loop.GetMonotonicTime()
+	if local.replica == nil || local.removalDeadline != 0 && now >= local.removalDeadline || !local.replica.QueryLoggedSplit() {
+		return false
+	}
+	if local.removalDeadline == 0 {
+		local.removalDeadline = now + splitQueryTimeout
+		store.options.Loop.Schedule(splitQueryTimeout, func() {
+			if store.shardsByID[local.id] == local {
+				store.removeShard(local)
+			}
+		})
+	}
+	return true
 }
 
 // ObserveDescriptor removes the local replica that descriptor proves to have left its shard.

@@ -132,7 +132,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case local == nil:
 	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
 		return makeRefusal("the node holds another replica of the shard")
-	case local.replica != nil && local.replica.CommitLoggedSplits(snapshot.state):
+	case local.replica != nil && local.replica.CommitLoggedSplits(snapshot.state.Splits):
 		return makeRefusal("the replica first applies a split from its log")
 	}
 	return nil

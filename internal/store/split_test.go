@@ -36,17 +36,14 @@ func TestSplitFlushesTheWriteBuffersFirst(t *testing.T) {
 	}
 }
 
-// Three replicas log a row and a split. One of them fails before it learns of the commit, and returns
-// after the log is truncated. The parent's snapshot has no split-off rows, so it must not replace them.
-func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
-	const childID = testShardID + 1
-	cluster := startTestCluster(t, 5)
+// logSplitOnThree makes three replicas log a row and a split. The returned one fails before it learns
+// of the commit. No snapshot of the child arrives anywhere, as if the other two were about to lose their disks.
+func (cluster *testCluster) logSplitOnThree(childID identity.ShardID) (late *testNode) {
 	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
-	late, holder := followers[0], followers[1]
+	late = followers[0]
 	followers[2].kill()
 	followers[3].kill()
 	cluster.put("z", "split off")
-	// The late replica receives nothing after the split's entry.
 	info, _ := late.findReplica(testShardID)
 	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, _ []byte) bool {
 		current, _ := late.findReplica(testShardID)
@@ -56,16 +53,26 @@ func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
 		leader.store.Split(testShardID, [][]byte{[]byte("m")}, []identity.ShardID{childID}, done)
 	})
 	_, hasChild := late.findReplica(childID)
-	require.False(t, hasChild)
+	require.False(cluster.t, hasChild)
 	late.kill()
-
-	// No snapshot of the child arrives anywhere, as if its two holders were about to lose their disks.
-	for _, node := range []*testNode{leader, holder} {
+	for _, node := range []*testNode{leader, followers[1]} {
 		cluster.waitUntil("the child", time.Second, func() bool { return node.store.shardsByID[childID] != nil })
 		node.process.Post(func() { node.store.stopReplica(node.store.shardsByID[childID], func() {}) })
 	}
 	cluster.world.SetFilter(nil)
 	cluster.startNode(followers[2])
+	return late
+}
+
+func (cluster *testCluster) requireRowsOfChild(node *testNode, childID identity.ShardID) {
+	child, hasChild := node.findReplica(childID)
+	require.True(cluster.t, hasChild)
+	require.Positive(cluster.t, child.Bytes)
+}
+
+func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	late := cluster.logSplitOnThree(testShardID + 1)
 	value := makeIncompressibleValue(8 << 10)
 	for index := range 400 {
 		cluster.put(fmt.Sprintf("a%03d", index), value)
@@ -73,7 +80,29 @@ func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
 	}
 	cluster.startNode(late)
 	cluster.waitUntil("the snapshot", 5*time.Second, func() bool { return late.store.GetStats().InstalledSnapshots > 0 })
-	child, hasChild := late.findReplica(childID)
-	require.True(t, hasChild)
-	require.Positive(t, child.Bytes)
+	cluster.requireRowsOfChild(late, testShardID+1)
+}
+
+func TestRemovalDoesNotSkipALoggedSplit(t *testing.T) {
+	for _, isToldByDirectory := range []bool{false, true} {
+		cluster := startTestCluster(t, 6)
+		late := cluster.logSplitOnThree(testShardID + 1)
+		cluster.put("a", "value")
+		cluster.world.RunFor(time.Second)
+		leader := cluster.waitForLeader()
+		info, _ := leader.findReplica(testShardID)
+		cluster.runOperation(leader, func(done func(*pb.Error)) {
+			leader.store.AddReplica(testShardID, info.Descriptor.Generation, cluster.nodes[5].id, info.Descriptor.FindReplica(late.id).GetReplicaID(), done)
+		})
+		cluster.waitUntil("the move", 10*time.Second, func() bool {
+			info, _ = leader.findReplica(testShardID)
+			return info.Descriptor.FindReplica(late.id) == nil
+		})
+		cluster.startNode(late)
+		if isToldByDirectory {
+			late.process.Post(func() { late.store.ObserveDescriptor(info.Descriptor) })
+		}
+		cluster.waitUntil("the removal", 2*time.Second, func() bool { return late.store.GetStats().RemovedReplicas > 0 })
+		cluster.requireRowsOfChild(late, testShardID+1)
+	}
 }

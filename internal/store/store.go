@@ -105,6 +105,8 @@ type localShard struct {
 	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
 	isBusy bool
+	// removalDeadline is set while the removal waits for the outcome of a logged split.
+	removalDeadline time.Duration
 
 	load                          loadSamples
 	needsCompaction, isCompacting bool
