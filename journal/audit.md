@@ -85,13 +85,13 @@ broken erasure. Each of the first two defects below arose where a new change met
 | A handler dropped a write of over 1,024 mutations to save memory, and with it the request to relay it | A simulation with one link cut: 1,024 mutations succeeded, and 1,025 never did | Fixed |
 | The scrub passed `EIO` on like a compaction, so one unreadable sector stopped the node | A store test with failing reads | [Fixed](scrubbing.md) |
 | A large write's ID shared an allocation with its mutations, so keeping only the ID freed nothing | Reading | Fixed |
-| A write waits up to 7.5 s after a cut that liveness is slow to report | The auditor; then the simulation | Open |
+| A write waits up to 7.5 s after a cut that liveness is slow to report | The auditor; then the simulation | [Fixed](relays.md#raised-timeouts-hid-a-cut-link) |
 | A shard stays without a leader for up to 34 s after two voters resume from a pause | The auditor's timeline | Open |
 
 **The slow relay.** In the failed run, one end of the cut link never reported the other as down: earlier pauses had raised its timeout. In the
 simulation, with heartbeats passing both ways, a node that leads the home shard times out on its own call and on the prepare, both at 2.5 s.
 Its retry then tries the followers in turn, and one is the unreachable node, now with a timeout of 5 s. A write from the other end takes two
-timeouts of 2.5 s in sequence. Relaying after 500 ms without a heartbeat, whatever the raised timeout, should remove both; that is untried.
+timeouts of 2.5 s in sequence. Relaying after 500 ms without a heartbeat, whatever the raised timeout, was the proposed fix.
 
 **The slow election.** One fault took 27 s instead of 10, with thousands of aborted writes. A first comparison suggested a regression, and
 the PreVotes that no longer wait for a sync were the suspect. Both guesses were wrong:
@@ -120,6 +120,33 @@ These suspicions were wrong:
 The new check `links` ran four times. With a limit of 15 s it passed on the build that did not relay large writes, probably because a split or
 a move changed a leader. With 5 s and without those commands, it failed on that build, passed on the fix, and failed once in the default run.
 
+## The fourth review
+
+It covered `17920d5` to `caef04b`, and is model-labelled too. The default run on `df2a50d` had failed 1 of 69 checks of `links`, with every
+answer right. The one default run on `caef04b` passed all 123, with unchanged limits. It made 44,381 writes instead of 84,757, at a load
+average of about 40; the two builds were not timed alternately.
+
+| Defect | Evidence | State |
+|---|---|---|
+| `CommitLoggedSplits` compares the split's term before Raft's pending output reaches the log, and commits the index afterwards | A store test delivered a conflicting append and a removal in one cycle. The split had index 17 and term 7; the replica applied index 17 of term 8. | Open |
+| The [slow election](failover-time.md#a-campaign-that-nobody-heard) outlived its fix | 56 trials of that fault in four concurrent clusters, at a load average of up to 65: recoveries of 7.1 and 24.4 s, against 3 slow ones in 43 before | Open |
+| The 10 s of a [postponed removal](skipped-splits.md) also end while a split that is known to be committed waits to be applied | Reading | Open |
+| `Splits` is new applied state without a cluster version. During an upgrade, replicas at one index can encode different bytes, and an older build records no split. | Reading | Open |
+
+The first needs figure 8 of the Raft paper. A leader of term 2 logs the split on the replica. A leader of term 3 sends another entry for
+that index, which is delayed. A leader of term 4 commits the split, and later removes the replica. The append and the removal then arrive together.
+
+The cause of the remaining slow recoveries is unknown. Only a pre-candidate repeats its PreVote, and a refusal from a higher term makes it a follower,
+which would then wait for its backoff. The four runs of those trials broke no promise, and exited with 1 because they never checked `links`.
+
+These suspicions were wrong:
+
+| Suspicion | Why not |
+|---|---|
+| Two pre-candidates answer each other's PreVotes without end | Only the one with the strictly newer log repeats its request |
+| A replica that ignores a removal is never removed | Every follower queries its leader periodically, and gets the removal again |
+| A split is logged while a snapshot is in transit | The installation checks again, and closes the replica in the same call |
+
 ## Changed fault tests
 
 ### After `d132933`
@@ -127,7 +154,7 @@ a move changed a leader. With 5 s and without those commands, it failed on that 
 | Change | Verdict |
 |---|---|
 | A stalled framed client must lose its slot, where the test required that it keeps it | It follows the new behavior. |
-| The tests of decoding a batch use the new decoder | The fuzz test skips no size, which is stricter. The test of many requests no longer asserts that 4,096 are decoded at a time, which is **weaker**. |
+| The tests of decoding a batch use the new decoder | The fuzz test skips no size, which is stricter. The test of many requests no longer asserted that 4,096 are decoded at a time, which was **weaker**. Restored, and as strict: it counts what `admitRequests` leaves undecoded. |
 | Every simulation seed also scrubs | Stricter. |
 
 ### After `0517afa`
