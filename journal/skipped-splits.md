@@ -22,3 +22,6 @@ The majority that logged the split holds every earlier write, so the other repli
 
 A removal discards the rows in the same way, so its message carries the splits too. A replica that learns of its removal from a descriptor asks its
 peers first. It gives up after 10 s, because all of them may have left the shard, and its rows must be erased in time.
+
+The first version compared the entry's term once, and committed it later in the cycle. A review showed that a deposed leader's delayed append
+could replace the entry in between, so that an uncommitted one was applied. The term is now compared again.

@@ -16,11 +16,16 @@ import (
 // CommitLoggedSplits takes the splits that a peer has applied. It reports whether the log holds one of
 // them unapplied, and then makes the replica apply it.
 func (replica *Replica) CommitLoggedSplits(splits []*shardpb.LogPosition) (hasUnappliedSplit bool) {
+	isUnapplied := func(split *shardpb.LogPosition) bool {
+		term, _ := replica.group.Term(split.Index)
+		return term == split.Term && split.Index > replica.state.AppliedIndex
+	}
 	for _, split := range splits {
-		if term, _ := replica.group.Term(split.Index); term == split.Term && split.Index > replica.state.AppliedIndex {
+		if isUnapplied(split) {
 			hasUnappliedSplit = true
+			// A deposed leader's append may replace the entry meanwhile, so the term is compared again.
 			replica.host.Loop.Post(func() {
-				if replica.processReady(); !replica.isClosed && split.Index > replica.hardState.Commit {
+				if replica.processReady(); !replica.isClosed && isUnapplied(split) && split.Index > replica.hardState.Commit {
 					replica.commitMatchingLog(split.Index)
 				}
 			})

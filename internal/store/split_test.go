@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -105,4 +107,29 @@ func TestRemovalDoesNotSkipALoggedSplit(t *testing.T) {
 		cluster.waitUntil("the removal", 2*time.Second, func() bool { return late.store.GetStats().RemovedReplicas > 0 })
 		cluster.requireRowsOfChild(late, testShardID+1)
 	}
+}
+
+// A deposed leader's delayed append replaces the split in the cycle in which a peer names it as committed.
+func TestReplacedSplitEntryIsNotCommitted(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	leader := cluster.waitForLeader()
+	late := cluster.logSplitOnThree(testShardID + 1)
+	cluster.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, _ []byte) bool { return to != late.id })
+	cluster.startNode(late)
+	source, target := leader.store.shardsByID[testShardID].replica, late.store.shardsByID[testShardID].replica
+	splits := source.GetState().Splits
+	split := splits[0]
+	late.process.Post(func() {
+		target.Start(source.GetVerification(), time.Minute)
+		target.HandleMessage(&replica.Message{Kind: replica.KindRaft, From: source.GetID(), Raft: &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(source.GetID())), Term: new(split.Term + 1), Index: new(split.Index - 1), LogTerm: new(split.Term),
+			Entries: []*raftpb.Entry{{Index: new(split.Index), Term: new(split.Term + 1)}},
+		}})
+		require.True(t, target.CommitLoggedSplits(splits))
+	})
+	cluster.world.RunFor(200 * time.Millisecond)
+	term, err := target.GetLogGroup().Term(split.Index)
+	require.NoError(t, err)
+	require.Equal(t, split.Term+1, term)
+	require.Less(t, target.GetCommitIndex(), split.Index)
 }
