@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +15,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -269,12 +269,12 @@ func (harness *Harness) compareReplicas(timestamp client.Timestamp) (digest stri
 	if err != nil {
 		return "", 0, err
 	}
-	var hashes []string
+	// The sums over the shards do not change when one splits.
+	var hash, byteCount uint64
 	for {
 		shard, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
-			slices.Sort(hashes)
-			return strings.Join(hashes, " "), rowCount, readError
+			return fmt.Sprintf("%016x (%d rows, %d bytes)", hash, rowCount, byteCount), rowCount, readError
 		} else if err != nil {
 			return "", 0, err
 		}
@@ -286,7 +286,9 @@ func (harness *Harness) compareReplicas(timestamp client.Timestamp) (digest stri
 				harness.Abort("the replicas of shard %d differ: %v", shard.ShardId, shard)
 			}
 		}
-		hashes, rowCount = append(hashes, fmt.Sprintf("%d:%x", shard.ShardId, first.GetHash())), rowCount+first.GetRowCount()
+		if first != nil {
+			hash, rowCount, byteCount = hash+binary.BigEndian.Uint64(first.Hash), rowCount+first.RowCount, byteCount+first.ByteCount
+		}
 	}
 }
 
