@@ -128,7 +128,7 @@ average of about 40; the two builds were not timed alternately.
 
 | Defect | Evidence | State |
 |---|---|---|
-| `CommitLoggedSplits` compares the split's term before Raft's pending output reaches the log, and commits the index afterwards | A store test delivered a conflicting append and a removal in one cycle. The split had index 17 and term 7; the replica applied index 17 of term 8. | Open |
+| `CommitLoggedSplits` compares the split's term before Raft's pending output reaches the log, and commits the index afterwards | A store test delivered a conflicting append and a removal in one cycle. The split had index 17 and term 7; the replica applied index 17 of term 8. | Fixed in `54bdedf` |
 | The [slow election](failover-time.md#a-campaign-that-nobody-heard) outlived its fix | 56 trials of that fault in four concurrent clusters, at a load average of up to 65: recoveries of 7.1 and 24.4 s, against 3 slow ones in 43 before | Open |
 | The 10 s of a [postponed removal](skipped-splits.md) also end while a split that is known to be committed waits to be applied | Reading | Open |
 | `Splits` is new applied state without a cluster version. During an upgrade, replicas at one index can encode different bytes, and an older build records no split. | Reading | Open |
@@ -147,7 +147,24 @@ These suspicions were wrong:
 | A replica that ignores a removal is never removed | Every follower queries its leader periodically, and gets the removal again |
 | A split is logged while a snapshot is in transit | The installation checks again, and closes the replica in the same call |
 
+## The fifth review
+
+It covered `54bdedf` and `4b42ab0`, and is model-labelled too. The one default run on `4b42ab0` passed with unchanged limits: 35 faults,
+92,955 writes and 125 checks of `links`, at a load average of 10 to 43.
+
+The fix of `CommitLoggedSplits` is complete. The second comparison follows `processReady`, which writes Raft's pending entries to the log,
+and no append arrives between it and the commit. `TestReplacedSplitEntryIsNotCommitted` passes, and fails without the fix. The fourth
+review's other three findings remain open.
+
+The comment on the harness's `ComputeDigest` still says that a split changes the result.
+
 ## Changed fault tests
+
+### After `3e81e89`
+
+| Change | Verdict |
+|---|---|
+| `promotion` and `kill-all` compare the sums of the shards' hashes, row counts and byte counts, instead of each shard's ID and hash | As strict for rows, by reading. A shard's hash was already a sum over keys, values and timestamps, `Verify` covers each key once, and each shard's replicas must still agree. The comparison no longer requires the same shards, so it would miss a split that a restart undid with all rows intact. Neither scenario requests a split, and a split by size is no defect. |
 
 ### After `d132933`
 
