@@ -53,3 +53,9 @@ virtual CPUs waited 13 to 26 s for the host during the baseline's runs, and unde
 | `62e285c` | The page cache; paced table writes | 24,307 | 111 / 36 |
 | `5c8d6a7`, with trial variants | Compressed entries, merged lazy appends, flushes before splits | 26,453 on a contended host; 28,626 | 549 / 516; 133 / 22 |
 | `178a0c0` | Spread compactions, the framed stream, a spare processor, a larger heap | 30,187 | 19.1 / 8.6 |
+
+## Steady state at `6a319b3`
+
+Three runs at 250,000 rows/s gave 31,076, 30,200 and 32,794 rows/s per core, with a write p99 of 17, 18 and 47 ms and a read p99 of 8.2 to 8.3 ms.
+The runs at `df2a50d` in [the manual](../docs/performance.md#messaging) have a worse tail in two of three. They did not alternate with these,
+so they neither show nor exclude a regression.

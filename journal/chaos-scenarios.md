@@ -147,3 +147,9 @@ A timeline of the new leader, for one shard with 256 MiB of unapplied writes, on
 In three alternating rounds the totals were 919, 740 and 999 ms before; 880, 993 and 964 ms with only the budget checked after each apply
 task, which starts the flush up to 100 ms earlier but also pauses earlier, since the buffers no longer overshoot; and 736, 960 and 687 ms with both.
 The time is linear in the backlog except for the two steps that a tenth of it never reaches: the lag delay and the flush.
+
+## A digest that a split changed
+
+Three full runs of `promotion` failed their digests after compaction. The digest was the list of the shards' hashes, and the writes that wait
+for a compaction now sometimes take the shard past the split size first. A fourth run printed both lists: the hashes of the two halves,
+`35d06a35b5901693` and `ee79c9a51106e423`, add up to the expected `244a33dac696fab6`. The digest is now that sum, with the row and byte counts.

@@ -83,3 +83,5 @@ After a stall of most nodes, the backoff between campaigns is 20 to 40 s. If the
 others were down or unverified, the shard waited that long, although the others soon campaigned themselves and were refused. A pre-candidate
 now answers such a campaign by repeating its own request, which Raft cannot tell from a delayed message. A shorter backoff would have
 brought back the endless elections of [starved nodes](starved-nodes.md).
+
+That removed the case in the test, but not the whole fault: on real processes, 2 of 56 trials still took 7 and 24 s, against 3 of 43 before.

@@ -252,7 +252,7 @@ func (harness *Harness) FinishCluster() {
 }
 
 // ComputeDigest fails the run unless the replicas of each shard agree at timestamp, or at the
-// latest state if that is zero. It returns the shards' hashes, which a split changes, and their row count.
+// latest state if that is zero. It returns a digest of all rows, which no split changes, and their count.
 func (harness *Harness) ComputeDigest(timestamp client.Timestamp) (digest string, rowCount uint64) {
 	// A replica that moves or splits meanwhile cannot be read. A difference is never retried.
 	harness.WaitUntil("every replica has a digest", recoveryTimeout, func() (err error) {
