@@ -3,12 +3,11 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"net/url"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
 
 	"github.com/wilvane/tidemark/client"
 )
@@ -31,26 +30,26 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 	return cluster, err
 }
 
-// connect returns a gRPC connection to one of --endpoints that answers, for the administration
+// connect returns a gRPC connection to whichever of --endpoints answers, for the administration
 // services. It is closed when the command ends.
-func (app *app) connect() (*grpc.ClientConn, error) {
+func (app *app) connect() (grpc.ClientConnInterface, error) {
 	tlsConfig, err := app.loadTLSConfig()
 	if err != nil {
 		return nil, err
 	}
-	var state resolver.State
-	for _, endpoint := range app.endpoints {
-		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
+	connection := new(failoverConnection)
+	for _, address := range app.endpoints {
+		// Like the Go client, commands connect directly, whatever HTTPS_PROXY says.
+		endpoint, err := grpc.NewClient("passthrough:///"+url.PathEscape(address), grpc.WithNoProxy(),
+			grpc.WithTransportCredentials(getCredentials(tlsConfig)),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
+		if err != nil {
+			return nil, err
+		}
+		app.cleanups = append(app.cleanups, func() { _ = endpoint.Close() })
+		connection.endpoints = append(connection.endpoints, endpoint)
 	}
-	endpoints := manual.NewBuilderWithScheme("tidemark")
-	endpoints.InitialState(state)
-	connection, err := grpc.NewClient("tidemark:///cluster", grpc.WithResolvers(endpoints),
-		grpc.WithTransportCredentials(getCredentials(tlsConfig)),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
-	if err == nil {
-		app.cleanups = append(app.cleanups, func() { _ = connection.Close() })
-	}
-	return connection, err
+	return connection, nil
 }
 
 func getCredentials(config *tls.Config) credentials.TransportCredentials {

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// probeInterval is how long an endpoint may leave a probe unanswered before the next is probed too.
+const probeInterval = time.Second
+
+var readOnlyMethod = regexp.MustCompile(`/(Get|List|Check)\w*$`)
+
+// failoverConnection sends each call to an endpoint that has just answered a probe. It repeats a
+// read-only call if that endpoint fails. Any other call is sent once, because a paused node could
+// otherwise apply its copy after later commands. It is safe for concurrent use.
+type failoverConnection struct {
+	endpoints []*grpc.ClientConn
+	// preferredIndex is the endpoint that answered last.
+	preferredIndex atomic.Int64
+}
+
+// probeEndpoint fails if the node is unreachable or still starting. A refusal counts as an answer.
+func (*failoverConnection) probeEndpoint(ctx context.Context, endpoint *grpc.ClientConn) error {
+	_, err := pb.NewKeyValueClient(endpoint).GetRoutes(ctx, &pb.GetRoutesRequest{Span: pb.NewSpan(keyspan.FromKey([]byte{0}))})
+	if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated {
+		return nil
+	}
+	return err
+}
+
+// selectEndpoint returns the first endpoint that answers, or the first error if all fail.
+func (connection *failoverConnection) selectEndpoint(ctx context.Context) (*grpc.ClientConn, error) {
+	count := len(connection.endpoints)
+	if count == 1 {
+		return connection.endpoints[0], nil
+	}
+	type probeResult struct {
+		index int
+		err   error
+	}
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, firstIndex := make(chan probeResult, count), int(connection.preferredIndex.Load())
+	var firstError error
+	for startedCount, failedCount := 0, 0; failedCount < count; {
+		if startedCount < count {
+			index := (firstIndex + startedCount) % count
+			probes.Go(func() { results <- probeResult{index, connection.probeEndpoint(ctx, connection.endpoints[index])} })
+			startedCount++
+		}
+		select {
+		case result := <-results:
+			if result.err == nil {
+				connection.preferredIndex.Store(int64(result.index))
+				return connection.endpoints[result.index], nil
+			}
+			firstError = cmp.Or(firstError, result.err)
+			failedCount++
+		case <-time.After(probeInterval):
+		}
+	}
+	return nil, firstError
+}
+
+// isReplaced reports whether another endpoint answers a probe before the given one does.
+func (connection *failoverConnection) isReplaced(ctx context.Context, endpoint *grpc.ClientConn) bool {
+	selected, err := connection.selectEndpoint(ctx)
+	return err == nil && selected != endpoint
+}
+
+var errEndpointReplaced = errors.New("another endpoint answered first")
+
+// watchEndpoint cancels ctx once endpoint is replaced, and returns when ctx ends.
+func (connection *failoverConnection) watchEndpoint(ctx context.Context, cancel context.CancelCauseFunc, endpoint *grpc.ClientConn) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeInterval):
+			if connection.isReplaced(ctx, endpoint) {
+				cancel(errEndpointReplaced)
+			}
+		}
+	}
+}
+
+// Invoke implements grpc.ClientConnInterface.
+func (connection *failoverConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	for {
+		endpoint, err := connection.selectEndpoint(ctx)
+		if err != nil {
+			return err
+		}
+		if !readOnlyMethod.MatchString(method) {
+			return endpoint.Invoke(ctx, method, request, response, options...)
+		}
+		attempt, cancel := context.WithCancelCause(ctx)
+		var watcher sync.WaitGroup
+		watcher.Go(func() { connection.watchEndpoint(attempt, cancel, endpoint) })
+		err = endpoint.Invoke(attempt, method, request, response, options...)
+		cancel(nil)
+		watcher.Wait()
+		hasFailedOver := errors.Is(context.Cause(attempt), errEndpointReplaced) ||
+			status.Code(err) == codes.Unavailable && connection.isReplaced(ctx, endpoint)
+		if err == nil || !hasFailedOver {
+			return err
+		}
+	}
+}
+
+// NewStream implements grpc.ClientConnInterface. A stream stays on its endpoint.
+func (connection *failoverConnection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string,
+	options ...grpc.CallOption) (grpc.ClientStream, error) {
+	endpoint, err := connection.selectEndpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return endpoint.NewStream(ctx, description, method, options...)
+}
