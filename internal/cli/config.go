@@ -9,8 +9,6 @@ import (
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 // applyEnvironment sets each flag that is still unset from its variable: --data-dir from
@@ -71,9 +69,4 @@ func applySetting(flags *pflag.FlagSet, name string, node *yaml.Node) error {
 		return errors.New("expected one value")
 	}
 	return flags.Set(name, *value)
-}
-
-// decodeText removes a byte-order mark from a text file, and converts UTF-16 that has one.
-func decodeText(reader io.Reader) io.Reader {
-	return transform.NewReader(reader, unicode.BOMOverride(transform.Nop))
 }

@@ -133,12 +133,12 @@ func testRangeDelete(t *testing.T, runner commandRunner) {
 
 func testIdleExpiry(t *testing.T, runner commandRunner) {
 	runner.requireExit(exitSuccess, "put", "expiry", "value")
-	runner.requireExit(exitSuccess, "delete-range", "--prefix", "expiry", "--written-before", "1000w", "--yes")
+	runner.requireExit(exitSuccess, "delete-range", "--start", "expiry", "--end", "expirz", "--written-before", "1000w", "--yes")
 	require.Len(t, runner.readRows("get", "expiry"), 1)
 
 	runner.requireExit(exitSuccess, "put", "expiry", "value")
 	time.Sleep(20 * time.Millisecond)
-	runner.requireExit(exitSuccess, "delete-range", "--prefix", "expiry", "--written-before", "10ms", "--yes")
+	runner.requireExit(exitSuccess, "delete-range", "--start", "expiry", "--end", "expirz", "--written-before", "10ms", "--yes")
 	require.Empty(t, runner.readRows("get", "expiry"))
 }
 

@@ -27,7 +27,7 @@ type deleteRangeFlags struct {
 }
 
 func newDeleteRangeCommand(app *app) *cobra.Command {
-	var flags deleteRangeFlags
+	flags := deleteRangeFlags{spans: spanFlags{requiresSeparator: true}}
 	command := &cobra.Command{
 		Use:   "delete-range SPAN...",
 		Short: "Remove the rows of one or more spans that were written at or before a cutoff",

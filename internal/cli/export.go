@@ -96,7 +96,7 @@ type exportFlags struct {
 }
 
 func newExportCommand(app *app) *cobra.Command {
-	flags := exportFlags{holdDuration: durationFlag(defaultHoldDuration)}
+	flags := exportFlags{spans: spanFlags{requiresSeparator: true}, holdDuration: durationFlag(defaultHoldDuration)}
 	command := &cobra.Command{
 		Use:   "export SPAN [FILE]",
 		Short: "Write the rows of a span at one timestamp as JSON Lines",

@@ -55,7 +55,7 @@ func TestExportAndImport(t *testing.T) {
 			runner.requireExit(exitSuccess, "put", key, "1")
 		}
 		path := exportTo("--prefix", "a/")
-		runner.runPurgeAndWait("--prefix", "a", "--cutoff", first.CommitTimestamp)
+		runner.runPurgeAndWait("--start", "a", "--end", "b", "--cutoff", first.CommitTimestamp)
 		runner.requireExit(exitSuccess, "delete", "a/above-cutoff")
 		runner.requireExit(exitSuccess, "put", "a/edited", "2")
 		require.Equal(t, importCounts{ImportedCount: 1, ExistingCount: 1, PurgedCount: 1}, runJSON[importCounts](runner, "import", path))

@@ -101,7 +101,7 @@ func TestCreateGoldenDirectory(t *testing.T) {
 	runner.requireExit(exitSuccess, "shard", "split", "row/100")
 	runner.requireExit(exitSuccess, "shard", "split", "row/600")
 	// These are only in the log. The last one raises the timestamp of every shard.
-	write("delete-range", "--prefix", "row/7", "--yes")
+	write("delete-range", "--start", "row/7", "--end", "row/8", "--yes")
 	write("delete", "row/015")
 	write("put", "row/700", "after the purge")
 	write("put", "row/compressed", strings.Repeat("a compressed entry ", 400))

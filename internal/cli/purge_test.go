@@ -80,7 +80,7 @@ func TestReceiptsAndNamesSurviveARestart(t *testing.T) {
 	require.Equal(t, tenant.PurgeID, preview.EarlierPurgeID)
 	require.Zero(t, preview.RowCount)
 	for _, flag := range []string{"--yes", "--dry-run"} {
-		require.Contains(t, runner.requireExit(exitInvalidInput, "delete-range", "--prefix", "acme/z", "--name", "offboard acme", flag).stderr, "other spans")
+		require.Contains(t, runner.requireExit(exitInvalidInput, "delete-range", "--prefix", "acme/z/", "--name", "offboard acme", flag).stderr, "other spans")
 	}
 	require.Equal(t, []string{"acme/z/1=new"}, runner.readRows("scan", "--all"))
 
@@ -161,7 +161,7 @@ func TestUsersSeeOnlyThePurgesOfTheirSpans(t *testing.T) {
 	export := user.requireExit(exitSuccess, "export", "--prefix", "chat/")
 	require.Contains(t, export.stderr, "no GC hold")
 	wide := cluster.runPurgeAndWait("--prefix", "chat/", "--prefix", "secret/", "--name", "secret job")
-	own := user.runPurgeAndWait("--prefix", "chat/2")
+	own := user.runPurgeAndWait("--start", "chat/2", "--end", "chat/3")
 	require.Equal(t, "app", runJSON[purgeRecord](user, "purge", "status", own.PurgeID).Principal)
 	require.Equal(t, []string{own.PurgeID, wide.PurgeID}, user.listPurgeIDs("--prefix", "chat/"))
 	require.NotContains(t, user.requireExit(exitSuccess, "purge", "list", "--prefix", "chat/", "--output", "json").stdout, "secret")

@@ -52,7 +52,7 @@ func newAssignCommand(app *app, usage, summary string, arguments cobra.Positiona
 }
 
 func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest_Action) *cobra.Command {
-	var flags spanFlags
+	flags := spanFlags{requiresSeparator: action == pb.ChangeRoleRequest_ACTION_ADD}
 	command := &cobra.Command{
 		Use: name + " ROLE PERMISSIONS SPAN...", Short: summary, Args: cobra.ExactArgs(2),
 		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write and range-delete.\n\n" + spanHelp,

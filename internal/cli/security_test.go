@@ -67,7 +67,7 @@ func TestSecureCluster(t *testing.T) {
 	t.Parallel()
 	cluster := startSecureCluster(t)
 	cluster.requireExit(exitSuccess, "role", "grant", "chat", "read,write", "--prefix", "chat/")
-	cluster.requireExit(exitSuccess, "role", "grant", "chat", "range-delete", "--prefix", "chat/a")
+	cluster.requireExit(exitSuccess, "role", "grant", "chat", "range-delete", "--start", "chat/a", "--end", "chat/b")
 	cluster.requireExit(exitSuccess, "role", "assign", "chat", "app")
 	cluster.requireExit(exitInvalidInput, "role", "assign", "misspelled", "app")
 	cluster.requireExit(exitInvalidInput, "role", "grant", "chat", "execute", "--all")
@@ -82,7 +82,7 @@ func TestSecureCluster(t *testing.T) {
 		{"app", exitSuccess, []string{"put", "chat/a1", "value"}},
 		{"app", exitSuccess, []string{"put", "chat/z1", "value"}},
 		{"app", exitSuccess, []string{"scan", "--prefix", "chat/"}},
-		{"app", exitSuccess, []string{"delete-range", "--prefix", "chat/a", "--yes"}},
+		{"app", exitSuccess, []string{"delete-range", "--start", "chat/a", "--end", "chat/b", "--yes"}},
 		{"app", exitPermissionDenied, []string{"delete-range", "--prefix", "chat/", "--yes"}},
 		{"app", exitSuccess, []string{"get", "chat/z1"}},
 		{"app", exitPermissionDenied, []string{"put", "other", "value"}},

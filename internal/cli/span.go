@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"unicode"
+	"unicode/utf8"
+
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -13,6 +16,8 @@ import (
 type spanFlags struct {
 	prefixes, tuples, starts, ends          []string
 	isAll, isUnboundedStart, isUnboundedEnd bool
+	// requiresSeparator is set by the commands that would remove or reveal a neighbor's rows.
+	requiresSeparator bool
 }
 
 const spanHelp = `A span is --prefix P, --tuple ELEMENTS, --start A --end B (A is included, B is not) or --all.
@@ -59,6 +64,9 @@ func (flags *spanFlags) getSpans(app *app) ([]keyspan.Span, error) {
 	}
 	for _, text := range flags.prefixes {
 		prefix, err := app.parseBound("--prefix", text)
+		if err == nil && flags.requiresSeparator {
+			err = app.checkSeparator(prefix)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -126,6 +134,15 @@ func (app *app) parseBound(flagName, text string) ([]byte, error) {
 		return nil, newInputError("%s is empty; a span without a bound needs --all, --unbounded-start or --unbounded-end", flagName)
 	}
 	return app.parseData(flagName, text)
+}
+
+// checkSeparator refuses a text prefix that ends inside a word, as t/12 does in t/123.
+func (app *app) checkSeparator(prefix []byte) error {
+	if last, _ := utf8.DecodeLastRune(prefix); app.isHex || !unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
+		return nil
+	}
+	return newInputError("the prefix %.80q ends in a letter or digit, so it also matches %.81q; end it with the separator, as in %.81q, "+
+		"or give the bounds with --start and --end", prefix, string(prefix)+"3", string(prefix)+"/")
 }
 
 // toClientSpan marks the empty bounds of a span from spanFlags as unbounded.
