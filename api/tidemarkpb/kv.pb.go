@@ -48,6 +48,9 @@ const (
 	ErrorCode_ERROR_CODE_CONFLICT          ErrorCode = 11
 	ErrorCode_ERROR_CODE_DISK_FULL         ErrorCode = 12
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 13
+	// The default cutoff was not fixed in time. Do not retry automatically: a new call has a later
+	// cutoff, which covers the writes that were sent meanwhile.
+	ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT ErrorCode = 14
 )
 
 // Enum value maps for ErrorCode.
@@ -67,6 +70,7 @@ var (
 		11: "ERROR_CODE_CONFLICT",
 		12: "ERROR_CODE_DISK_FULL",
 		13: "ERROR_CODE_PERMISSION_DENIED",
+		14: "ERROR_CODE_CUTOFF_TIMEOUT",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -83,6 +87,7 @@ var (
 		"ERROR_CODE_CONFLICT":            11,
 		"ERROR_CODE_DISK_FULL":           12,
 		"ERROR_CODE_PERMISSION_DENIED":   13,
+		"ERROR_CODE_CUTOFF_TIMEOUT":      14,
 	}
 )
 
@@ -539,7 +544,12 @@ type PurgeOptions struct {
 	// Permits a purge above the cluster's size and shard count limits.
 	AllowLarge bool `protobuf:"varint,2,opt,name=allow_large,json=allowLarge,proto3" json:"allow_large,omitempty"`
 	// The authenticated caller. The server overwrites it.
-	Principal     string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	// As in GetTimestampRequest, for a write without a cutoff.
+	CutoffTimeoutNanoseconds uint64 `protobuf:"varint,8,opt,name=cutoff_timeout_nanoseconds,json=cutoffTimeoutNanoseconds,proto3" json:"cutoff_timeout_nanoseconds,omitempty"`
+	// For a named write without a cutoff: take none, and fail with CUTOFF_TIMEOUT unless an earlier
+	// call has claimed the name. A client sets it after its own GetTimestamp has timed out.
+	RequiresClaim bool `protobuf:"varint,9,opt,name=requires_claim,json=requiresClaim,proto3" json:"requires_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +603,20 @@ func (x *PurgeOptions) GetPrincipal() string {
 		return x.Principal
 	}
 	return ""
+}
+
+func (x *PurgeOptions) GetCutoffTimeoutNanoseconds() uint64 {
+	if x != nil {
+		return x.CutoffTimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *PurgeOptions) GetRequiresClaim() bool {
+	if x != nil {
+		return x.RequiresClaim
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -1044,10 +1068,12 @@ func (x *ScanPage) GetRowCount() uint32 {
 }
 
 type GetTimestampRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// The call fails with CUTOFF_TIMEOUT this long after its arrival. Zero means 250 ms; the limit is one minute.
+	CutoffTimeoutNanoseconds uint64 `protobuf:"varint,2,opt,name=cutoff_timeout_nanoseconds,json=cutoffTimeoutNanoseconds,proto3" json:"cutoff_timeout_nanoseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetTimestampRequest) Reset() {
@@ -1085,6 +1111,13 @@ func (x *GetTimestampRequest) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *GetTimestampRequest) GetCutoffTimeoutNanoseconds() uint64 {
+	if x != nil {
+		return x.CutoffTimeoutNanoseconds
+	}
+	return 0
 }
 
 type GetTimestampResponse struct {
@@ -1888,12 +1921,14 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\"a\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xc6\x01\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
 	"allowLarge\x12\x1c\n" +
-	"\tprincipal\x18\x03 \x01(\tR\tprincipal\"m\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12<\n" +
+	"\x1acutoff_timeout_nanoseconds\x18\b \x01(\x04R\x18cutoffTimeoutNanoseconds\x12%\n" +
+	"\x0erequires_claim\x18\t \x01(\bR\rrequiresClaim\"m\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
@@ -1924,9 +1959,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\fencoded_rows\x18\x01 \x01(\fR\vencodedRows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
 	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\rR\browCount\">\n" +
+	"\trow_count\x18\x04 \x01(\rR\browCount\"|\n" +
 	"\x13GetTimestampRequest\x12'\n" +
-	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"4\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
+	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\x84\x02\n" +
 	"\aRequest\x12\x10\n" +
@@ -1982,7 +2018,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xaa\x03\n" +
+	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xc9\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -1998,7 +2034,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x12\x17\n" +
 	"\x13ERROR_CODE_CONFLICT\x10\v\x12\x18\n" +
 	"\x14ERROR_CODE_DISK_FULL\x10\f\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\r*u\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\r\x12\x1d\n" +
+	"\x19ERROR_CODE_CUTOFF_TIMEOUT\x10\x0e*u\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +

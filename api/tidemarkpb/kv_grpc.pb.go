@@ -41,7 +41,8 @@ type KeyValueClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Scan reads one page of a span.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
-	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans.
+	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans,
+	// and below every write that is sent to them after it returns.
 	GetTimestamp(ctx context.Context, in *GetTimestampRequest, opts ...grpc.CallOption) (*GetTimestampResponse, error)
 	// Stream carries the same operations in batches. Responses arrive in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
@@ -134,7 +135,8 @@ type KeyValueServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Scan reads one page of a span.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
-	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans.
+	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans,
+	// and below every write that is sent to them after it returns.
 	GetTimestamp(context.Context, *GetTimestampRequest) (*GetTimestampResponse, error)
 	// Stream carries the same operations in batches. Responses arrive in any order.
 	Stream(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error

@@ -19,6 +19,7 @@ var statusCodes = map[ErrorCode]codes.Code{
 	ErrorCode_ERROR_CODE_ABORTED:             codes.Aborted,
 	ErrorCode_ERROR_CODE_CONFLICT:            codes.Aborted,
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED:   codes.PermissionDenied,
+	ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:      codes.FailedPrecondition, // No generic retry policy repeats this code.
 }
 
 // GRPCStatus is the status of a call that fails with this error, which is in its details. An
