@@ -1,0 +1,91 @@
+package rejoin
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// findParticipant returns the participant with id, or nil.
+func findParticipant(participants []Participant, id identity.ReplicaID) *Participant {
+	for index := range participants {
+		if participants[index].ID == id {
+			return &participants[index]
+		}
+	}
+	return nil
+}
+
+// canRecover reports whether the replicas in present may decide a recovery election. They must be a quorum,
+// and include every voter that participants does not exclude. Those that know of no loss must be a quorum
+// too, so that one of them took part in each commit, unless an operator has accepted every loss.
+func canRecover(voters *pb.ShardDescriptor, participants []Participant, present []Status) bool {
+	isEveryLossAccepted := true
+	for _, member := range voters.Replicas {
+		participant, status := findParticipant(participants, member.GetReplicaID()), findStatus(present, member.GetReplicaID())
+		switch {
+		case !member.IsVoter():
+		case participant == nil, status == nil && participant.Incarnation != 0:
+			return false
+		case status != nil && status.HasLostData && !participant.IsLossAccepted:
+			isEveryLossAccepted = false
+		}
+	}
+	return voters.HasQuorum(func(id identity.ReplicaID) bool {
+		status := findStatus(present, id)
+		return status != nil && (isEveryLossAccepted || !status.HasLostData)
+	})
+}
+
+func (machine *Machine) handlePermit(permit Permit) {
+	if self := findParticipant(permit.Participants, machine.id); !machine.isCurrent && self != nil && self.Incarnation == machine.incarnation {
+		machine.permit = permit.Participants
+	}
+}
+
+// isPermitted reports whether the permit lists every voter, and each that it does not exclude has replied
+// with the listed incarnation.
+func (machine *Machine) isPermitted(voters *pb.ShardDescriptor, statuses []Status) bool {
+	return !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
+		listed, status := findParticipant(machine.permit, member.GetReplicaID()), findStatus(statuses, member.GetReplicaID())
+		return member.IsVoter() && (listed == nil || listed.Incarnation != 0 && (status == nil || status.Incarnation != listed.Incarnation))
+	})
+}
+
+// nominateCandidate asks the voter with the most recent log to start a recovery election among statuses.
+// A voter that the permit excludes takes part if it has returned.
+func (machine *Machine) nominateCandidate(view *View, statuses []Status, excludesMissingVoters bool) []Action {
+	var nomination Nomination
+	for _, status := range statuses {
+		if status.IsLeader {
+			return nil
+		}
+		nomination.HighestTerm = max(nomination.HighestTerm, status.Term)
+	}
+	var best *Status
+	isPermitted := machine.isPermitted(view.Voters, statuses)
+	for _, member := range view.Voters.Replicas {
+		participant, status := Participant{ID: member.GetReplicaID()}, findStatus(statuses, member.GetReplicaID())
+		if !member.IsVoter() || status == nil && !isPermitted && !excludesMissingVoters {
+			continue
+		}
+		if status != nil {
+			participant.Incarnation = status.Incarnation
+			participant.IsLossAccepted = isPermitted && findParticipant(machine.permit, status.ID).IsLossAccepted
+			if best == nil || isBetterCandidate(view, status, best) {
+				best = status
+			}
+		}
+		nomination.Participants = append(nomination.Participants, participant)
+	}
+	if !canRecover(view.Voters, nomination.Participants, statuses) {
+		return nil
+	}
+	return []Action{Send{best.ID, nomination}}
+}
+
+func isBetterCandidate(view *View, left, right *Status) bool {
+	order := comparePositions(left.LastEntry, right.LastEntry)
+	return order > 0 || order == 0 && view.IsPreferred(left.ID, right.ID)
+}

@@ -1,0 +1,93 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// findStatus returns the status of the replica id, or nil.
+func findStatus(statuses []Status, id identity.ReplicaID) *Status {
+	for index := range statuses {
+		if statuses[index].ID == id {
+			return &statuses[index]
+		}
+	}
+	return nil
+}
+
+func (machine *Machine) makeStatus(view *View) Status {
+	return Status{
+		ID: machine.id, Incarnation: machine.incarnation, Record: machine.GetRecord(view.AppliedRejoinTimestamp),
+		IsCurrent: machine.isCurrent, IsLeader: view.Leader == machine.id, HasLostData: view.HasLostData,
+		Term: view.Term, LastEntry: view.LastEntry, LoggedDescriptor: view.LoggedDescriptor, LoggedRejoins: view.LoggedRejoins,
+	}
+}
+
+func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions []Action) {
+	if machine.isCurrent {
+		return nil
+	}
+	// The replica does not campaign, so nothing else would end its belief in a leader that has gone.
+	if leader := findStatus(machine.statuses, view.Leader); view.Leader != 0 && view.Leader != machine.id && (leader == nil || !leader.IsLeader) {
+		actions = append(actions, ForgetLeader{})
+	}
+	if actions = append(actions, machine.evaluateStatuses(view, timer.ExcludesMissingVoters)...); machine.isCurrent {
+		return actions
+	}
+	machine.statuses = nil
+	actions = append(actions, Send{Message: Probe{
+		From: machine.id, Incarnation: machine.incarnation, Record: machine.record,
+		AdmissionIndex: machine.admission.index, IsLeader: view.Leader == machine.id,
+	}})
+	if admission := machine.admission; admission.hasLostEntries && view.Term <= admission.term {
+		actions = append(actions, RequestNewTerm{admission.term})
+	}
+	return actions
+}
+
+func (machine *Machine) handleProbe(view *View, probe Probe) []Action {
+	actions := []Action{Send{probe.From, ProbeReply{probe.Incarnation, machine.makeStatus(view)}}}
+	switch {
+	case view.Leader == machine.id:
+		return append(actions, machine.addApplicant(view, probe)...)
+	case view.Leader == probe.From && !probe.IsLeader:
+		// A failure detector misses a restart if it never heard from the previous process.
+		return append(actions, ForgetLeader{})
+	}
+	return actions
+}
+
+func (machine *Machine) handleProbeReply(view *View, reply ProbeReply) []Action {
+	if machine.isCurrent || reply.Receiver != machine.incarnation || findStatus(machine.statuses, reply.Status.ID) != nil {
+		return nil
+	}
+	machine.statuses = append(slices.Clip(machine.statuses), reply.Status)
+	if len(machine.statuses) == len(view.Voters.Replicas)-1 {
+		return machine.evaluateStatuses(view, false)
+	}
+	return nil
+}
+
+// evaluateStatuses acts if too few voters are Current to elect a leader that could admit this replica.
+func (machine *Machine) evaluateStatuses(view *View, excludesMissingVoters bool) (actions []Action) {
+	statuses := append(slices.Clip(machine.statuses), machine.makeStatus(view))
+	if view.Voters.HasQuorum(func(id identity.ReplicaID) bool {
+		status := findStatus(statuses, id)
+		return status != nil && status.IsCurrent
+	}) {
+		return nil
+	}
+	isSelfIntact := isIntactAmong(statuses, machine.id)
+	if machine.record.IsIntact && !isSelfIntact {
+		actions = append(actions, ReportSuperseded{})
+	}
+	switch generation, hasQuorum := findIntactQuorum(view, statuses); {
+	case !hasQuorum:
+		return append(actions, machine.nominateCandidate(view, statuses, excludesMissingVoters)...)
+	case isSelfIntact:
+		machine.becomeCurrent(generation)
+		return []Action{BecomeCurrent{IsByWitness: true}}
+	}
+	return actions
+}
