@@ -302,8 +302,10 @@ type ReplicaStatus struct {
 	HasLostData bool `protobuf:"varint,8,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
 	// How long the replica takes to apply a committed entry, or zero if that is less than a second.
 	LagNanoseconds uint64 `protobuf:"varint,9,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Changes when the replica starts, and when it votes in a recovery election.
+	Incarnation   uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -395,6 +397,13 @@ func (x *ReplicaStatus) GetHasLostData() bool {
 func (x *ReplicaStatus) GetLagNanoseconds() uint64 {
 	if x != nil {
 		return x.LagNanoseconds
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -593,6 +602,8 @@ type ShardStatus struct {
 	DataLossNodeIds []uint32 `protobuf:"varint,10,rep,packed,name=data_loss_node_ids,json=dataLossNodeIds,proto3" json:"data_loss_node_ids,omitempty"`
 	// Verified voters that apply entries a second or more after their commit.
 	LaggingNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
+	// Set with needs_recovery. Pass it to Recover to accept the missing voters and the losses above.
+	RecoveryPermit *RecoveryPermit `protobuf:"bytes,12,opt,name=recovery_permit,json=recoveryPermit,proto3" json:"recovery_permit,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -700,6 +711,13 @@ func (x *ShardStatus) GetDataLossNodeIds() []uint32 {
 func (x *ShardStatus) GetLaggingNodeIds() []uint32 {
 	if x != nil {
 		return x.LaggingNodeIds
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetRecoveryPermit() *RecoveryPermit {
+	if x != nil {
+		return x.RecoveryPermit
 	}
 	return nil
 }
@@ -905,15 +923,132 @@ func (x *ReplicaDigest) GetByteCount() uint64 {
 	return 0
 }
 
-type RecoverRequest struct {
+// RecoveryPermit describes a shard's replicas at one moment. It permits one election among them, and is
+// void once one of its voters restarts or votes.
+type RecoveryPermit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Replicas      []*RecoveryReplica     `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryPermit) Reset() {
+	*x = RecoveryPermit{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryPermit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryPermit) ProtoMessage() {}
+
+func (x *RecoveryPermit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryPermit.ProtoReflect.Descriptor instead.
+func (*RecoveryPermit) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecoveryPermit) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *RecoveryPermit) GetReplicas() []*RecoveryReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type RecoveryReplica struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Zero if the replica is missing.
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	HasLostData   bool   `protobuf:"varint,3,opt,name=has_lost_data,json=hasLostData,proto3" json:"has_lost_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryReplica) Reset() {
+	*x = RecoveryReplica{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryReplica) ProtoMessage() {}
+
+func (x *RecoveryReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryReplica.ProtoReflect.Descriptor instead.
+func (*RecoveryReplica) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RecoveryReplica) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *RecoveryReplica) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RecoveryReplica) GetHasLostData() bool {
+	if x != nil {
+		return x.HasLostData
+	}
+	return false
+}
+
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least one, each from ShardStatus.recovery_permit.
+	Permits       []*RecoveryPermit `protobuf:"bytes,1,rep,name=permits,proto3" json:"permits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1060,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,12 +1073,19 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecoverRequest) GetPermits() []*RecoveryPermit {
+	if x != nil {
+		return x.Permits
+	}
+	return nil
 }
 
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nodes that now permit recovery elections, for a limited time.
+	// The nodes that received the permits.
 	NodeIds       []uint32 `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -951,7 +1093,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1105,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1118,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverResponse) GetNodeIds() []uint32 {
@@ -995,7 +1137,7 @@ type FinalizeVersionRequest struct {
 
 func (x *FinalizeVersionRequest) Reset() {
 	*x = FinalizeVersionRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1149,7 @@ func (x *FinalizeVersionRequest) String() string {
 func (*FinalizeVersionRequest) ProtoMessage() {}
 
 func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1162,7 @@ func (x *FinalizeVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinalizeVersionRequest) GetVersion() uint32 {
@@ -1038,7 +1180,7 @@ type FinalizeVersionResponse struct {
 
 func (x *FinalizeVersionResponse) Reset() {
 	*x = FinalizeVersionResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1192,7 @@ func (x *FinalizeVersionResponse) String() string {
 func (*FinalizeVersionResponse) ProtoMessage() {}
 
 func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1205,7 @@ func (x *FinalizeVersionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeVersionResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ProbeRequest struct {
@@ -1074,7 +1216,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1228,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1241,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ProbeResponse struct {
@@ -1121,7 +1263,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1275,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1288,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeResponse) GetToken() string {
@@ -1211,7 +1353,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1365,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1378,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinRequest) GetToken() string {
@@ -1277,7 +1419,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1431,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1444,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinResponse) GetRegistration() []byte {
@@ -1348,7 +1490,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd2\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf4\x02\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1360,7 +1502,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x06 \x01(\x04R\vstoredBytes\x12#\n" +
 	"\rrequest_count\x18\a \x01(\x04R\frequestCount\x12\"\n" +
 	"\rhas_lost_data\x18\b \x01(\bR\vhasLostData\x12'\n" +
-	"\x0flag_nanoseconds\x18\t \x01(\x04R\x0elagNanoseconds\"z\n" +
+	"\x0flag_nanoseconds\x18\t \x01(\x04R\x0elagNanoseconds\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x06R\vincarnation\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
 	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd5\x03\n" +
@@ -1377,7 +1521,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\rR\x06nodeId\"\xd4\x03\n" +
+	" \x01(\rR\x06nodeId\"\x9a\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1390,7 +1534,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\rrequest_count\x18\t \x01(\x04R\frequestCount\x12+\n" +
 	"\x12data_loss_node_ids\x18\n" +
 	" \x03(\rR\x0fdataLossNodeIds\x12(\n" +
-	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\"]\n" +
+	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\x12D\n" +
+	"\x0frecovery_permit\x18\f \x01(\v2\x1b.tidemark.v1.RecoveryPermitR\x0erecoveryPermit\"]\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb4\x01\n" +
@@ -1405,8 +1550,17 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"\x10\n" +
-	"\x0eRecoverRequest\",\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"e\n" +
+	"\x0eRecoveryPermit\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x128\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1c.tidemark.v1.RecoveryReplicaR\breplicas\"v\n" +
+	"\x0fRecoveryReplica\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\"\n" +
+	"\rhas_lost_data\x18\x03 \x01(\bR\vhasLostData\"G\n" +
+	"\x0eRecoverRequest\x125\n" +
+	"\apermits\x18\x01 \x03(\v2\x1b.tidemark.v1.RecoveryPermitR\apermits\",\n" +
 	"\x0fRecoverResponse\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"2\n" +
 	"\x16FinalizeVersionRequest\x12\x18\n" +
@@ -1452,7 +1606,7 @@ func file_api_tidemarkpb_admin_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_admin_proto_rawDescData
 }
 
-var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: tidemark.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 1: tidemark.v1.NodeStatus
@@ -1463,50 +1617,55 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),           // 6: tidemark.v1.VerifyRequest
 	(*ShardVerification)(nil),       // 7: tidemark.v1.ShardVerification
 	(*ReplicaDigest)(nil),           // 8: tidemark.v1.ReplicaDigest
-	(*RecoverRequest)(nil),          // 9: tidemark.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 10: tidemark.v1.RecoverResponse
-	(*FinalizeVersionRequest)(nil),  // 11: tidemark.v1.FinalizeVersionRequest
-	(*FinalizeVersionResponse)(nil), // 12: tidemark.v1.FinalizeVersionResponse
-	(*ProbeRequest)(nil),            // 13: tidemark.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 14: tidemark.v1.ProbeResponse
-	(*JoinRequest)(nil),             // 15: tidemark.v1.JoinRequest
-	(*JoinResponse)(nil),            // 16: tidemark.v1.JoinResponse
-	nil,                             // 17: tidemark.v1.NodeStatus.CountersEntry
-	(*Route)(nil),                   // 18: tidemark.v1.Route
-	(*Span)(nil),                    // 19: tidemark.v1.Span
-	(*Error)(nil),                   // 20: tidemark.v1.Error
+	(*RecoveryPermit)(nil),          // 9: tidemark.v1.RecoveryPermit
+	(*RecoveryReplica)(nil),         // 10: tidemark.v1.RecoveryReplica
+	(*RecoverRequest)(nil),          // 11: tidemark.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 12: tidemark.v1.RecoverResponse
+	(*FinalizeVersionRequest)(nil),  // 13: tidemark.v1.FinalizeVersionRequest
+	(*FinalizeVersionResponse)(nil), // 14: tidemark.v1.FinalizeVersionResponse
+	(*ProbeRequest)(nil),            // 15: tidemark.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 16: tidemark.v1.ProbeResponse
+	(*JoinRequest)(nil),             // 17: tidemark.v1.JoinRequest
+	(*JoinResponse)(nil),            // 18: tidemark.v1.JoinResponse
+	nil,                             // 19: tidemark.v1.NodeStatus.CountersEntry
+	(*Route)(nil),                   // 20: tidemark.v1.Route
+	(*Span)(nil),                    // 21: tidemark.v1.Span
+	(*Error)(nil),                   // 22: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
-	17, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
+	19, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
 	2,  // 1: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	18, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
+	20, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	18, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
-	19, // 7: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	19, // 8: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
-	8,  // 9: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	20, // 10: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
-	0,  // 11: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	3,  // 12: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 13: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
-	9,  // 14: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
-	11, // 15: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	13, // 16: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	15, // 17: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 18: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 19: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 20: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	10, // 21: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	12, // 22: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	14, // 23: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	16, // 24: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	20, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	9,  // 7: tidemark.v1.ShardStatus.recovery_permit:type_name -> tidemark.v1.RecoveryPermit
+	21, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	21, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
+	22, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	10, // 12: tidemark.v1.RecoveryPermit.replicas:type_name -> tidemark.v1.RecoveryReplica
+	9,  // 13: tidemark.v1.RecoverRequest.permits:type_name -> tidemark.v1.RecoveryPermit
+	0,  // 14: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	3,  // 15: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 16: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
+	11, // 17: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
+	13, // 18: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
+	15, // 19: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	17, // 20: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 21: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 22: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 23: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	12, // 24: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
+	14, // 25: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	16, // 26: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	18, // 27: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_admin_proto_init() }
@@ -1521,7 +1680,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_admin_proto_rawDesc), len(file_api_tidemarkpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

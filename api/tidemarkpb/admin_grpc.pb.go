@@ -38,7 +38,7 @@ type AdminClient interface {
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShardVerification], error)
-	// Recover lets restarted replicas elect leaders without the voters that are missing. It loses
+	// Recover lets each listed shard hold one election without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
@@ -125,7 +125,7 @@ type AdminServer interface {
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
 	// Verify compares the replicas of each shard by their rows at one timestamp.
 	Verify(*VerifyRequest, grpc.ServerStreamingServer[ShardVerification]) error
-	// Recover lets restarted replicas elect leaders without the voters that are missing. It loses
+	// Recover lets each listed shard hold one election without the voters that are missing. It loses
 	// acknowledged writes if the remaining disks were replaced by old copies.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	// FinalizeVersion raises the cluster version, which cannot be lowered again. It fails unless
