@@ -151,7 +151,7 @@ type Purge struct {
 	Cutoff          uint64     `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	CommitTimestamp uint64     `protobuf:"fixed64,6,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	State           PurgeState `protobuf:"varint,7,opt,name=state,proto3,enum=tidemark.v1.PurgeState" json:"state,omitempty"`
-	// When the purge is due to be erased.
+	// When the purge is due to be erased, by the erasure deadline at its commit.
 	ErasureDeadline uint64 `protobuf:"fixed64,8,opt,name=erasure_deadline,json=erasureDeadline,proto3" json:"erasure_deadline,omitempty"`
 	// A time by which it was erased. Only GetPurge sets it.
 	ErasedTimestamp uint64 `protobuf:"fixed64,9,opt,name=erased_timestamp,json=erasedTimestamp,proto3" json:"erased_timestamp,omitempty"`
@@ -262,10 +262,12 @@ func (x *Purge) GetDelays() []*ErasureDelay {
 }
 
 type ErasureDelay struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        ErasureDelayReason     `protobuf:"varint,1,opt,name=reason,proto3,enum=tidemark.v1.ErasureDelayReason" json:"reason,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	NodeIds       []uint32               `protobuf:"varint,3,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reason  ErasureDelayReason     `protobuf:"varint,1,opt,name=reason,proto3,enum=tidemark.v1.ErasureDelayReason" json:"reason,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	NodeIds []uint32               `protobuf:"varint,3,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// Set for ERASURE_DELAY_REASON_GC_HOLD.
+	HoldName      string `protobuf:"bytes,4,opt,name=hold_name,json=holdName,proto3" json:"hold_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +321,13 @@ func (x *ErasureDelay) GetNodeIds() []uint32 {
 		return x.NodeIds
 	}
 	return nil
+}
+
+func (x *ErasureDelay) GetHoldName() string {
+	if x != nil {
+		return x.HoldName
+	}
+	return ""
 }
 
 // GetPurgeRequest has exactly one field.
@@ -607,7 +616,292 @@ func (*CheckPurgeResponse) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{6}
 }
 
-// GCHold keeps every shard readable at a timestamp, which delays the erasure of later deletes.
+// Hold keeps a span readable from a timestamp on, which delays the erasure of later deletes in it.
+type Hold struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Span      *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The hold lasts at least until this time. Zero means until it is released.
+	ExpirationTimestamp uint64 `protobuf:"fixed64,4,opt,name=expiration_timestamp,json=expirationTimestamp,proto3" json:"expiration_timestamp,omitempty"`
+	// Who created the hold.
+	Principal string `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
+	// Its creation has not been acknowledged, and some shards may lack it.
+	IsPending     bool `protobuf:"varint,6,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Hold) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Hold) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Hold) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Hold) GetExpirationTimestamp() uint64 {
+	if x != nil {
+		return x.ExpirationTimestamp
+	}
+	return 0
+}
+
+func (x *Hold) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *Hold) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
+type CreateHoldRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 128 bytes.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Required. A span with empty bounds holds every key.
+	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// Zero for the earliest timestamp at which the whole span is readable. An earlier one fails with
+	// BELOW_GC_THRESHOLD.
+	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// How long the hold lasts from now, up to 7 days. Zero means until it is released.
+	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CreateHoldRequest) Reset() {
+	*x = CreateHoldRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateHoldRequest) ProtoMessage() {}
+
+func (x *CreateHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateHoldRequest.ProtoReflect.Descriptor instead.
+func (*CreateHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CreateHoldRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CreateHoldRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *CreateHoldRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CreateHoldRequest) GetDurationSeconds() uint32 {
+	if x != nil {
+		return x.DurationSeconds
+	}
+	return 0
+}
+
+type ListHoldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{9}
+}
+
+type ListHoldsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type ReleaseHoldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseHoldRequest) Reset() {
+	*x = ReleaseHoldRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseHoldRequest) ProtoMessage() {}
+
+func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReleaseHoldRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// GCHold is a Hold without its span.
 type GCHold struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Id                  string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -621,7 +915,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +927,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +940,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GCHold) GetId() string {
@@ -686,13 +980,16 @@ type PurgeSettings struct {
 	// How long a receipt is kept after its purge was erased.
 	ReceiptRetentionSeconds uint64    `protobuf:"varint,3,opt,name=receipt_retention_seconds,json=receiptRetentionSeconds,proto3" json:"receipt_retention_seconds,omitempty"`
 	Holds                   []*GCHold `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The values of --history and --erasure-deadline that the cluster uses.
+	HistorySeconds         float64 `protobuf:"fixed64,5,opt,name=history_seconds,json=historySeconds,proto3" json:"history_seconds,omitempty"`
+	ErasureDeadlineSeconds float64 `protobuf:"fixed64,6,opt,name=erasure_deadline_seconds,json=erasureDeadlineSeconds,proto3" json:"erasure_deadline_seconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +1001,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +1014,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -748,6 +1045,20 @@ func (x *PurgeSettings) GetHolds() []*GCHold {
 	return nil
 }
 
+func (x *PurgeSettings) GetHistorySeconds() float64 {
+	if x != nil {
+		return x.HistorySeconds
+	}
+	return 0
+}
+
+func (x *PurgeSettings) GetErasureDeadlineSeconds() float64 {
+	if x != nil {
+		return x.ErasureDeadlineSeconds
+	}
+	return 0
+}
+
 type GetPurgeSettingsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -756,7 +1067,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1079,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1092,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -790,7 +1101,7 @@ type ChangePurgeSettingsRequest struct {
 	MaxBytes                uint64                 `protobuf:"varint,1,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	MaxShardCount           uint32                 `protobuf:"varint,2,opt,name=max_shard_count,json=maxShardCount,proto3" json:"max_shard_count,omitempty"`
 	ReceiptRetentionSeconds uint64                 `protobuf:"varint,3,opt,name=receipt_retention_seconds,json=receiptRetentionSeconds,proto3" json:"receipt_retention_seconds,omitempty"`
-	// The hold to create, renew or release.
+	// An expiring hold of every key, to create, renew or release.
 	HoldId        string `protobuf:"bytes,4,opt,name=hold_id,json=holdId,proto3" json:"hold_id,omitempty"`
 	HoldTimestamp uint64 `protobuf:"fixed64,5,opt,name=hold_timestamp,json=holdTimestamp,proto3" json:"hold_timestamp,omitempty"`
 	// How long the hold lasts from now, up to 7 days. Zero releases it.
@@ -801,7 +1112,7 @@ type ChangePurgeSettingsRequest struct {
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1124,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1137,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -887,11 +1198,12 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\b \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10erased_timestamp\x18\t \x01(\x06R\x0ferasedTimestamp\x121\n" +
 	"\x06delays\x18\n" +
-	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\"|\n" +
+	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\"\x99\x01\n" +
 	"\fErasureDelay\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
-	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\"5\n" +
+	"\bnode_ids\x18\x03 \x03(\rR\anodeIds\x12\x1b\n" +
+	"\thold_name\x18\x04 \x01(\tR\bholdName\"5\n" +
 	"\x0fGetPurgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xc4\x01\n" +
@@ -909,17 +1221,37 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x11CheckPurgeRequest\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\"\x14\n" +
-	"\x12CheckPurgeResponse\"\x87\x01\n" +
+	"\x12CheckPurgeResponse\"\xcf\x01\n" +
+	"\x04Hold\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x121\n" +
+	"\x14expiration_timestamp\x18\x04 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
+	"\tprincipal\x18\x05 \x01(\tR\tprincipal\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"\x97\x01\n" +
+	"\x11CreateHoldRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x12\n" +
+	"\x10ListHoldsRequest\"<\n" +
+	"\x11ListHoldsResponse\x12'\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"(\n" +
+	"\x12ReleaseHoldRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x87\x01\n" +
 	"\x06GCHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x121\n" +
 	"\x14expiration_timestamp\x18\x03 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
-	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"\xbb\x01\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"\x9e\x02\n" +
 	"\rPurgeSettings\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12&\n" +
 	"\x0fmax_shard_count\x18\x02 \x01(\rR\rmaxShardCount\x12:\n" +
 	"\x19receipt_retention_seconds\x18\x03 \x01(\x04R\x17receiptRetentionSeconds\x12)\n" +
-	"\x05holds\x18\x04 \x03(\v2\x13.tidemark.v1.GCHoldR\x05holds\"\x19\n" +
+	"\x05holds\x18\x04 \x03(\v2\x13.tidemark.v1.GCHoldR\x05holds\x12'\n" +
+	"\x0fhistory_seconds\x18\x05 \x01(\x01R\x0ehistorySeconds\x128\n" +
+	"\x18erasure_deadline_seconds\x18\x06 \x01(\x01R\x16erasureDeadlineSeconds\"\x19\n" +
 	"\x17GetPurgeSettingsRequest\"\x80\x02\n" +
 	"\x1aChangePurgeSettingsRequest\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12&\n" +
@@ -940,7 +1272,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
-	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\x8c\x03\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xdc\x04\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +
@@ -948,7 +1280,11 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
 	"CheckPurge\x12\x1e.tidemark.v1.CheckPurgeRequest\x1a\x1f.tidemark.v1.CheckPurgeResponse\x12O\n" +
 	"\vGetSettings\x12$.tidemark.v1.GetPurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12U\n" +
-	"\x0eChangeSettings\x12'.tidemark.v1.ChangePurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettingsB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"\x0eChangeSettings\x12'.tidemark.v1.ChangePurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12?\n" +
+	"\n" +
+	"CreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n" +
+	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12A\n" +
+	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.HoldB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_purges_proto_rawDescOnce sync.Once
@@ -963,7 +1299,7 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
 	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
@@ -974,36 +1310,50 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*ListPurgesResponse)(nil),         // 6: tidemark.v1.ListPurgesResponse
 	(*CheckPurgeRequest)(nil),          // 7: tidemark.v1.CheckPurgeRequest
 	(*CheckPurgeResponse)(nil),         // 8: tidemark.v1.CheckPurgeResponse
-	(*GCHold)(nil),                     // 9: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 10: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 11: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 12: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 13: tidemark.v1.Span
+	(*Hold)(nil),                       // 9: tidemark.v1.Hold
+	(*CreateHoldRequest)(nil),          // 10: tidemark.v1.CreateHoldRequest
+	(*ListHoldsRequest)(nil),           // 11: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),          // 12: tidemark.v1.ListHoldsResponse
+	(*ReleaseHoldRequest)(nil),         // 13: tidemark.v1.ReleaseHoldRequest
+	(*GCHold)(nil),                     // 14: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 15: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 16: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 17: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 18: tidemark.v1.Span
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	13, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	18, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
 	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
 	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	13, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	18, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	13, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	9,  // 7: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	4,  // 8: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 9: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 10: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	11, // 11: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	12, // 12: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	2,  // 13: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 14: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 15: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	10, // 16: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	10, // 17: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	18, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	18, // 7: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	18, // 8: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	9,  // 9: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	14, // 10: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	4,  // 11: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 12: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 13: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	16, // 14: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	17, // 15: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 16: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 17: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 18: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	2,  // 19: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 20: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 21: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	15, // 22: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	15, // 23: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 24: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 25: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 26: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -1018,7 +1368,7 @@ func file_api_tidemarkpb_purges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

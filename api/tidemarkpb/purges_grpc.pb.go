@@ -24,6 +24,9 @@ const (
 	Purges_CheckPurge_FullMethodName     = "/tidemark.v1.Purges/CheckPurge"
 	Purges_GetSettings_FullMethodName    = "/tidemark.v1.Purges/GetSettings"
 	Purges_ChangeSettings_FullMethodName = "/tidemark.v1.Purges/ChangeSettings"
+	Purges_CreateHold_FullMethodName     = "/tidemark.v1.Purges/CreateHold"
+	Purges_ListHolds_FullMethodName      = "/tidemark.v1.Purges/ListHolds"
+	Purges_ReleaseHold_FullMethodName    = "/tidemark.v1.Purges/ReleaseHold"
 )
 
 // PurgesClient is the client API for Purges service.
@@ -42,6 +45,12 @@ type PurgesClient interface {
 	GetSettings(ctx context.Context, in *GetPurgeSettingsRequest, opts ...grpc.CallOption) (*PurgeSettings, error)
 	// ChangeSettings changes the settings of the whole cluster, and returns them.
 	ChangeSettings(ctx context.Context, in *ChangePurgeSettingsRequest, opts ...grpc.CallOption) (*PurgeSettings, error)
+	// CreateHold returns once every shard of the span has logged the hold. Repeating it renews the hold.
+	CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*Hold, error)
+	// ListHolds returns the holds that the caller may see, by name.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
+	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
+	ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, opts ...grpc.CallOption) (*Hold, error)
 }
 
 type purgesClient struct {
@@ -102,6 +111,36 @@ func (c *purgesClient) ChangeSettings(ctx context.Context, in *ChangePurgeSettin
 	return out, nil
 }
 
+func (c *purgesClient) CreateHold(ctx context.Context, in *CreateHoldRequest, opts ...grpc.CallOption) (*Hold, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Hold)
+	err := c.cc.Invoke(ctx, Purges_CreateHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *purgesClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHoldsResponse)
+	err := c.cc.Invoke(ctx, Purges_ListHolds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *purgesClient) ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, opts ...grpc.CallOption) (*Hold, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Hold)
+	err := c.cc.Invoke(ctx, Purges_ReleaseHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PurgesServer is the server API for Purges service.
 // All implementations must embed UnimplementedPurgesServer
 // for forward compatibility.
@@ -118,6 +157,12 @@ type PurgesServer interface {
 	GetSettings(context.Context, *GetPurgeSettingsRequest) (*PurgeSettings, error)
 	// ChangeSettings changes the settings of the whole cluster, and returns them.
 	ChangeSettings(context.Context, *ChangePurgeSettingsRequest) (*PurgeSettings, error)
+	// CreateHold returns once every shard of the span has logged the hold. Repeating it renews the hold.
+	CreateHold(context.Context, *CreateHoldRequest) (*Hold, error)
+	// ListHolds returns the holds that the caller may see, by name.
+	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
+	ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error)
 	mustEmbedUnimplementedPurgesServer()
 }
 
@@ -142,6 +187,15 @@ func (UnimplementedPurgesServer) GetSettings(context.Context, *GetPurgeSettingsR
 }
 func (UnimplementedPurgesServer) ChangeSettings(context.Context, *ChangePurgeSettingsRequest) (*PurgeSettings, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeSettings not implemented")
+}
+func (UnimplementedPurgesServer) CreateHold(context.Context, *CreateHoldRequest) (*Hold, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateHold not implemented")
+}
+func (UnimplementedPurgesServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
+}
+func (UnimplementedPurgesServer) ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseHold not implemented")
 }
 func (UnimplementedPurgesServer) mustEmbedUnimplementedPurgesServer() {}
 func (UnimplementedPurgesServer) testEmbeddedByValue()                {}
@@ -254,6 +308,60 @@ func _Purges_ChangeSettings_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Purges_CreateHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).CreateHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_CreateHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).CreateHold(ctx, req.(*CreateHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Purges_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).ListHolds(ctx, req.(*ListHoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Purges_ReleaseHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).ReleaseHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_ReleaseHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).ReleaseHold(ctx, req.(*ReleaseHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Purges_ServiceDesc is the grpc.ServiceDesc for Purges service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -280,6 +388,18 @@ var Purges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeSettings",
 			Handler:    _Purges_ChangeSettings_Handler,
+		},
+		{
+			MethodName: "CreateHold",
+			Handler:    _Purges_CreateHold_Handler,
+		},
+		{
+			MethodName: "ListHolds",
+			Handler:    _Purges_ListHolds_Handler,
+		},
+		{
+			MethodName: "ReleaseHold",
+			Handler:    _Purges_ReleaseHold_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -86,8 +86,10 @@ type Role struct {
 	// Permits puts and point deletes.
 	WriteSpans       []*Span `protobuf:"bytes,4,rep,name=write_spans,json=writeSpans,proto3" json:"write_spans,omitempty"`
 	RangeDeleteSpans []*Span `protobuf:"bytes,5,rep,name=range_delete_spans,json=rangeDeleteSpans,proto3" json:"range_delete_spans,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Permits creating and releasing holds.
+	HoldSpans     []*Span `protobuf:"bytes,7,rep,name=hold_spans,json=holdSpans,proto3" json:"hold_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Role) Reset() {
@@ -151,6 +153,13 @@ func (x *Role) GetWriteSpans() []*Span {
 func (x *Role) GetRangeDeleteSpans() []*Span {
 	if x != nil {
 		return x.RangeDeleteSpans
+	}
+	return nil
+}
+
+func (x *Role) GetHoldSpans() []*Span {
+	if x != nil {
+		return x.HoldSpans
 	}
 	return nil
 }
@@ -291,7 +300,7 @@ var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xd7\x01\n" +
+	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x89\x02\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x120\n" +
@@ -299,7 +308,9 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"read_spans\x18\x03 \x03(\v2\x11.tidemark.v1.SpanR\treadSpans\x122\n" +
 	"\vwrite_spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\n" +
 	"writeSpans\x12?\n" +
-	"\x12range_delete_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x10rangeDeleteSpans\"3\n" +
+	"\x12range_delete_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x10rangeDeleteSpans\x120\n" +
+	"\n" +
+	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\"3\n" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\"\x12\n" +
 	"\x10ListRolesRequest\"\xd1\x01\n" +
@@ -343,18 +354,19 @@ var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	5, // 0: tidemark.v1.Role.read_spans:type_name -> tidemark.v1.Span
 	5, // 1: tidemark.v1.Role.write_spans:type_name -> tidemark.v1.Span
 	5, // 2: tidemark.v1.Role.range_delete_spans:type_name -> tidemark.v1.Span
-	1, // 3: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
-	0, // 4: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
-	1, // 5: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	3, // 6: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	4, // 7: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	2, // 8: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2, // 9: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
+	1, // 4: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
+	0, // 5: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
+	1, // 6: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
+	3, // 7: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	4, // 8: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	2, // 9: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2, // 10: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }

@@ -163,7 +163,12 @@ type NodeRecord struct {
 	// The highest cluster version that the node's binary supports.
 	MaxVersion uint32 `protobuf:"varint,6,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
 	// The node is decommissioned or destroyed and holds no rows, so erasure does not wait for it.
-	IsErased      bool `protobuf:"varint,7,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	IsErased bool `protobuf:"varint,7,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	// Set from when the node reports files that are behind the cluster's watermarks, as those of a
+	// restored disk are, until an erasure epoch shows that no node has such files.
+	RegressedWatermarks *Watermarks `protobuf:"bytes,8,opt,name=regressed_watermarks,json=regressedWatermarks,proto3" json:"regressed_watermarks,omitempty"`
+	// Unset before the node's first report.
+	Retention     *RetentionFlags `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +252,180 @@ func (x *NodeRecord) GetIsErased() bool {
 	return false
 }
 
+func (x *NodeRecord) GetRegressedWatermarks() *Watermarks {
+	if x != nil {
+		return x.RegressedWatermarks
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetRetention() *RetentionFlags {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// RetentionFlags are a node's --history and --erasure-deadline.
+type RetentionFlags struct {
+	state                      protoimpl.MessageState `protogen:"open.v1"`
+	HistoryNanoseconds         int64                  `protobuf:"varint,1,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
+	ErasureDeadlineNanoseconds int64                  `protobuf:"varint,2,opt,name=erasure_deadline_nanoseconds,json=erasureDeadlineNanoseconds,proto3" json:"erasure_deadline_nanoseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
+}
+
+func (x *RetentionFlags) Reset() {
+	*x = RetentionFlags{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionFlags) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionFlags) ProtoMessage() {}
+
+func (x *RetentionFlags) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionFlags.ProtoReflect.Descriptor instead.
+func (*RetentionFlags) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RetentionFlags) GetHistoryNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryNanoseconds
+	}
+	return 0
+}
+
+func (x *RetentionFlags) GetErasureDeadlineNanoseconds() int64 {
+	if x != nil {
+		return x.ErasureDeadlineNanoseconds
+	}
+	return 0
+}
+
+// Watermarks gives each key a timestamp at which no file holds a hidden or shadowed version of it.
+type Watermarks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the keys outside lagging.
+	Base uint64 `protobuf:"fixed64,1,opt,name=base,proto3" json:"base,omitempty"`
+	// Disjoint, in key order, and below base.
+	Lagging       []*SpanWatermark `protobuf:"bytes,2,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermarks) Reset() {
+	*x = Watermarks{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermarks) ProtoMessage() {}
+
+func (x *Watermarks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
+func (*Watermarks) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Watermarks) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Watermarks) GetLagging() []*SpanWatermark {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+type SpanWatermark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *tidemarkpb.Span       `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpanWatermark) Reset() {
+	*x = SpanWatermark{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpanWatermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpanWatermark) ProtoMessage() {}
+
+func (x *SpanWatermark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpanWatermark.ProtoReflect.Descriptor instead.
+func (*SpanWatermark) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SpanWatermark) GetSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SpanWatermark) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Setting is a small value that every node caches. An empty value means unset.
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +437,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +449,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +462,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Setting) GetName() string {
@@ -307,13 +486,15 @@ type ClusterRecord struct {
 	NextShardId uint64                 `protobuf:"varint,3,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
 	// No file on any node holds a version that is hidden or shadowed at this timestamp.
 	ErasedThrough uint64 `protobuf:"fixed64,4,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
+	// Set if some keys have a higher watermark than erased_through.
+	Watermarks    *Watermarks `protobuf:"bytes,5,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +506,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +519,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterRecord) GetVersion() uint32 {
@@ -369,6 +550,13 @@ func (x *ClusterRecord) GetErasedThrough() uint64 {
 	return 0
 }
 
+func (x *ClusterRecord) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
 // Record is one row of the directory shard, and one item of the change feed.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +575,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -399,7 +587,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +600,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetSequence() uint64 {
@@ -466,7 +654,7 @@ type CopysetList struct {
 
 func (x *CopysetList) Reset() {
 	*x = CopysetList{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +666,7 @@ func (x *CopysetList) String() string {
 func (*CopysetList) ProtoMessage() {}
 
 func (x *CopysetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +679,7 @@ func (x *CopysetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopysetList.ProtoReflect.Descriptor instead.
 func (*CopysetList) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopysetList) GetCopysets() []*Copyset {
@@ -510,7 +698,7 @@ type Copyset struct {
 
 func (x *Copyset) Reset() {
 	*x = Copyset{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +710,7 @@ func (x *Copyset) String() string {
 func (*Copyset) ProtoMessage() {}
 
 func (x *Copyset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +723,7 @@ func (x *Copyset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
 func (*Copyset) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Copyset) GetNodeIds() []uint32 {
@@ -557,7 +745,7 @@ type CacheFile struct {
 
 func (x *CacheFile) Reset() {
 	*x = CacheFile{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +757,7 @@ func (x *CacheFile) String() string {
 func (*CacheFile) ProtoMessage() {}
 
 func (x *CacheFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +770,7 @@ func (x *CacheFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheFile.ProtoReflect.Descriptor instead.
 func (*CacheFile) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CacheFile) GetSequence() uint64 {
@@ -610,7 +798,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +810,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +823,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seed) GetRoute() *tidemarkpb.Route {
@@ -664,7 +852,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +864,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +877,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Registration) GetClusterId() uint64 {
@@ -737,7 +925,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +937,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +950,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeSummary) GetNodeId() uint32 {
@@ -854,7 +1042,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1054,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1067,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -914,7 +1102,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1114,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1127,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -969,15 +1157,16 @@ type ErasureReport struct {
 	// The latest epoch that the node has learned.
 	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The epoch that it learned before, and its lowest watermark between the two.
-	PreviousEpoch   uint64 `protobuf:"fixed64,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
-	LowestWatermark uint64 `protobuf:"fixed64,3,opt,name=lowest_watermark,json=lowestWatermark,proto3" json:"lowest_watermark,omitempty"`
+	PreviousEpoch   uint64      `protobuf:"fixed64,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
+	LowestWatermark uint64      `protobuf:"fixed64,3,opt,name=lowest_watermark,json=lowestWatermark,proto3" json:"lowest_watermark,omitempty"`
+	Lowest          *Watermarks `protobuf:"bytes,4,opt,name=lowest,proto3" json:"lowest,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1178,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1191,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1026,6 +1215,13 @@ func (x *ErasureReport) GetLowestWatermark() uint64 {
 	return 0
 }
 
+func (x *ErasureReport) GetLowest() *Watermarks {
+	if x != nil {
+		return x.Lowest
+	}
+	return nil
+}
+
 // Report is what each node sends periodically. An idle shard adds nothing to it.
 type Report struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,14 +1241,16 @@ type Report struct {
 	Usages  []*ShardUsage  `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
 	Erasure *ErasureReport `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The nodes that share a shard with this one.
-	PeerIds       []uint32 `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	PeerIds       []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	Watermarks    *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Retention     *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1262,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1275,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1164,6 +1362,136 @@ func (x *Report) GetPeerIds() []uint32 {
 	return nil
 }
 
+func (x *Report) GetWatermarks() *Watermarks {
+	if x != nil {
+		return x.Watermarks
+	}
+	return nil
+}
+
+func (x *Report) GetRetention() *RetentionFlags {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// ErasureEvidence is what the service knows of the nodes' files.
+type ErasureEvidence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster *Watermarks            `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The nodes that can hold rows.
+	Nodes         []*NodeEvidence `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureEvidence) Reset() {
+	*x = ErasureEvidence{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureEvidence) ProtoMessage() {}
+
+func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
+func (*ErasureEvidence) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ErasureEvidence) GetCluster() *Watermarks {
+	if x != nil {
+		return x.Cluster
+	}
+	return nil
+}
+
+func (x *ErasureEvidence) GetNodes() []*NodeEvidence {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type NodeEvidence struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Unset if the node is unreachable.
+	Reported *Watermarks `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
+	// As in NodeRecord.
+	Regressed     *Watermarks `protobuf:"bytes,3,opt,name=regressed,proto3" json:"regressed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeEvidence) Reset() {
+	*x = NodeEvidence{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeEvidence) ProtoMessage() {}
+
+func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
+func (*NodeEvidence) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *NodeEvidence) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeEvidence) GetReported() *Watermarks {
+	if x != nil {
+		return x.Reported
+	}
+	return nil
+}
+
+func (x *NodeEvidence) GetRegressed() *Watermarks {
+	if x != nil {
+		return x.Regressed
+	}
+	return nil
+}
+
 type PeerLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1175,7 +1503,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1515,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1528,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -1237,7 +1565,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1577,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1590,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -1313,7 +1641,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1653,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1666,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -1408,7 +1736,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1748,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1761,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -1461,17 +1789,18 @@ type ServiceRequest struct {
 	SetNodeState       *tidemarkpb.SetNodeStateRequest `protobuf:"bytes,5,opt,name=set_node_state,json=setNodeState,proto3" json:"set_node_state,omitempty"`
 	FinalizeVersion    uint32                          `protobuf:"varint,6,opt,name=finalize_version,json=finalizeVersion,proto3" json:"finalize_version,omitempty"`
 	// The keys are sorted and distinct.
-	PreSplit      *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
-	MoveReplica   *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
-	ListSummaries bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
-	ListUsages    bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PreSplit           *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
+	MoveReplica        *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
+	ListSummaries      bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
+	ListUsages         bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
+	GetErasureEvidence bool                           `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1812,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1825,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -1569,6 +1898,13 @@ func (x *ServiceRequest) GetListUsages() bool {
 	return false
 }
 
+func (x *ServiceRequest) GetGetErasureEvidence() bool {
+	if x != nil {
+		return x.GetErasureEvidence
+	}
+	return false
+}
+
 type ServiceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1579,15 +1915,16 @@ type ServiceResponse struct {
 	FirstShardId uint64                       `protobuf:"varint,5,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
 	PreSplit     *tidemarkpb.PreSplitResponse `protobuf:"bytes,6,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
 	// The nodes that reported recently.
-	Summaries     []*NodeSummary `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	Usages        []*ShardUsage  `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summaries       []*NodeSummary   `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Usages          []*ShardUsage    `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
+	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1936,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1949,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -1671,6 +2008,13 @@ func (x *ServiceResponse) GetUsages() []*ShardUsage {
 	return nil
 }
 
+func (x *ServiceResponse) GetErasureEvidence() *ErasureEvidence {
+	if x != nil {
+		return x.ErasureEvidence
+	}
+	return nil
+}
+
 // ShardOrder tells a shard's leader to do one of three things.
 type ShardOrder struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1689,7 +2033,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +2045,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +2058,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -1770,7 +2114,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2126,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2139,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -1825,7 +2169,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2181,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2194,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -1892,7 +2236,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2248,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2261,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -1956,7 +2300,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xcc\x01\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xe7\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1966,16 +2310,31 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05state\x18\x05 \x01(\x0e2\x16.tidemark.v1.NodeStateR\x05state\x12\x1f\n" +
 	"\vmax_version\x18\x06 \x01(\rR\n" +
 	"maxVersion\x12\x1b\n" +
-	"\tis_erased\x18\a \x01(\bR\bisErased\"3\n" +
+	"\tis_erased\x18\a \x01(\bR\bisErased\x12T\n" +
+	"\x14regressed_watermarks\x18\b \x01(\v2!.tidemark.directory.v1.WatermarksR\x13regressedWatermarks\x12C\n" +
+	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\"\x83\x01\n" +
+	"\x0eRetentionFlags\x12/\n" +
+	"\x13history_nanoseconds\x18\x01 \x01(\x03R\x12historyNanoseconds\x12@\n" +
+	"\x1cerasure_deadline_nanoseconds\x18\x02 \x01(\x03R\x1aerasureDeadlineNanoseconds\"`\n" +
+	"\n" +
+	"Watermarks\x12\x12\n" +
+	"\x04base\x18\x01 \x01(\x06R\x04base\x12>\n" +
+	"\alagging\x18\x02 \x03(\v2$.tidemark.directory.v1.SpanWatermarkR\alagging\"T\n" +
+	"\rSpanWatermark\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x96\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd9\x01\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
 	"nextNodeId\x12\"\n" +
 	"\rnext_shard_id\x18\x03 \x01(\x04R\vnextShardId\x12%\n" +
-	"\x0eerased_through\x18\x04 \x01(\x06R\rerasedThrough\"\xc9\x02\n" +
+	"\x0eerased_through\x18\x04 \x01(\x06R\rerasedThrough\x12A\n" +
+	"\n" +
+	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
+	"watermarks\"\xc9\x02\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -2021,11 +2380,12 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"w\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb2\x01\n" +
 	"\rErasureReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12%\n" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x12)\n" +
-	"\x10lowest_watermark\x18\x03 \x01(\x06R\x0flowestWatermark\"\x91\x04\n" +
+	"\x10lowest_watermark\x18\x03 \x01(\x06R\x0flowestWatermark\x129\n" +
+	"\x06lowest\x18\x04 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\"\x99\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2041,7 +2401,18 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06usages\x18\n" +
 	" \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x12>\n" +
 	"\aerasure\x18\v \x01(\v2$.tidemark.directory.v1.ErasureReportR\aerasure\x12\x19\n" +
-	"\bpeer_ids\x18\f \x03(\rR\apeerIds\"i\n" +
+	"\bpeer_ids\x18\f \x03(\rR\apeerIds\x12A\n" +
+	"\n" +
+	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
+	"watermarks\x12C\n" +
+	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\"\x89\x01\n" +
+	"\x0fErasureEvidence\x12;\n" +
+	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
+	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\"\xa7\x01\n" +
+	"\fNodeEvidence\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
+	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
+	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\"i\n" +
 	"\bPeerLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
@@ -2066,7 +2437,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xbd\x04\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xef\x04\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -2080,7 +2451,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0elist_summaries\x18\t \x01(\bR\rlistSummaries\x12\x1f\n" +
 	"\vlist_usages\x18\n" +
 	" \x01(\bR\n" +
-	"listUsages\"\x9d\x03\n" +
+	"listUsages\x120\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xf0\x03\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2089,7 +2461,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0efirst_shard_id\x18\x05 \x01(\x04R\ffirstShardId\x12:\n" +
 	"\tpre_split\x18\x06 \x01(\v2\x1d.tidemark.v1.PreSplitResponseR\bpreSplit\x12@\n" +
 	"\tsummaries\x18\a \x03(\v2\".tidemark.directory.v1.NodeSummaryR\tsummaries\x129\n" +
-	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\"\xcd\x01\n" +
+	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x12Q\n" +
+	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\"\xcd\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -2128,91 +2501,110 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
 	(*NodeRecord)(nil),                     // 2: tidemark.directory.v1.NodeRecord
-	(*Setting)(nil),                        // 3: tidemark.directory.v1.Setting
-	(*ClusterRecord)(nil),                  // 4: tidemark.directory.v1.ClusterRecord
-	(*Record)(nil),                         // 5: tidemark.directory.v1.Record
-	(*CopysetList)(nil),                    // 6: tidemark.directory.v1.CopysetList
-	(*Copyset)(nil),                        // 7: tidemark.directory.v1.Copyset
-	(*CacheFile)(nil),                      // 8: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                           // 9: tidemark.directory.v1.Seed
-	(*Registration)(nil),                   // 10: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                    // 11: tidemark.directory.v1.NodeSummary
-	(*ShardUsage)(nil),                     // 12: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 13: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 14: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 15: tidemark.directory.v1.Report
-	(*PeerLoad)(nil),                       // 16: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 17: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 18: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 19: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 20: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 21: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 22: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 23: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 24: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 25: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 26: tidemark.v1.NodeState
-	(*tidemarkpb.ShardDescriptor)(nil),     // 27: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Route)(nil),               // 28: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 29: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 30: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 31: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 32: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 33: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 34: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 35: tidemark.v1.DrainNodeRequest
+	(*RetentionFlags)(nil),                 // 3: tidemark.directory.v1.RetentionFlags
+	(*Watermarks)(nil),                     // 4: tidemark.directory.v1.Watermarks
+	(*SpanWatermark)(nil),                  // 5: tidemark.directory.v1.SpanWatermark
+	(*Setting)(nil),                        // 6: tidemark.directory.v1.Setting
+	(*ClusterRecord)(nil),                  // 7: tidemark.directory.v1.ClusterRecord
+	(*Record)(nil),                         // 8: tidemark.directory.v1.Record
+	(*CopysetList)(nil),                    // 9: tidemark.directory.v1.CopysetList
+	(*Copyset)(nil),                        // 10: tidemark.directory.v1.Copyset
+	(*CacheFile)(nil),                      // 11: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 12: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 13: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 14: tidemark.directory.v1.NodeSummary
+	(*ShardUsage)(nil),                     // 15: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 16: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 17: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 18: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 19: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 20: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 21: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 22: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 23: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 24: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 25: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 26: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 27: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 28: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 29: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 30: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 31: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 32: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 33: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Route)(nil),               // 34: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 35: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 36: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 37: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 38: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 39: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 40: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 41: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	26, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
-	2,  // 2: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	27, // 3: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
-	3,  // 4: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
-	4,  // 5: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	6,  // 6: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
-	7,  // 7: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
-	5,  // 8: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	28, // 9: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	29, // 10: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	9,  // 11: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	11, // 12: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	27, // 13: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	13, // 14: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	12, // 15: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	14, // 16: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	13, // 17: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	17, // 18: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	16, // 19: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	3,  // 20: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	15, // 21: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 22: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	19, // 23: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	30, // 24: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	31, // 25: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	32, // 26: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	33, // 27: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	9,  // 28: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	18, // 29: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	34, // 30: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	11, // 31: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	12, // 32: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	16, // 33: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	12, // 34: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	22, // 35: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	23, // 36: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	35, // 37: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	33, // 38: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	11, // 39: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	31, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	4,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
+	3,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	5,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
+	32, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	4,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	2,  // 7: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
+	33, // 8: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	6,  // 9: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
+	7,  // 10: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
+	9,  // 11: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
+	10, // 12: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
+	8,  // 13: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	34, // 14: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	35, // 15: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	12, // 16: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	4,  // 17: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	14, // 18: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	33, // 19: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	16, // 20: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	15, // 21: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	17, // 22: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	4,  // 23: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	3,  // 24: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	4,  // 25: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	20, // 26: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 27: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 28: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	16, // 29: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	22, // 30: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	21, // 31: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	6,  // 32: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	18, // 33: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 34: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	24, // 35: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	36, // 36: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	37, // 37: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	38, // 38: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	39, // 39: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	12, // 40: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	23, // 41: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	40, // 42: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	14, // 43: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	15, // 44: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	19, // 45: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	21, // 46: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	15, // 47: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	27, // 48: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	28, // 49: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	41, // 50: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	39, // 51: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	14, // 52: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -2226,7 +2618,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

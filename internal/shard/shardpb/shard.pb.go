@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_ReleaseReceipts
 	//	*Command_SetClusterVersion
 	//	*Command_Rejoin
+	//	*Command_SetGcPolicy
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +180,15 @@ func (x *Command) GetRejoin() *Rejoin {
 	return nil
 }
 
+func (x *Command) GetSetGcPolicy() *GCPolicy {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetGcPolicy); ok {
+			return x.SetGcPolicy
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -228,6 +238,11 @@ type Command_Rejoin struct {
 	Rejoin *Rejoin `protobuf:"bytes,11,opt,name=rejoin,proto3,oneof"`
 }
 
+type Command_SetGcPolicy struct {
+	// Replaces a policy with a lower version.
+	SetGcPolicy *GCPolicy `protobuf:"bytes,12,opt,name=set_gc_policy,json=setGcPolicy,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -249,6 +264,8 @@ func (*Command_ReleaseReceipts) isCommand_Kind() {}
 func (*Command_SetClusterVersion) isCommand_Kind() {}
 
 func (*Command_Rejoin) isCommand_Kind() {}
+
+func (*Command_SetGcPolicy) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -495,8 +512,8 @@ func (x *Finish) GetId() *tidemarkpb.RequestId {
 	return nil
 }
 
-// AdvanceGC raises the GC threshold, which stays below every pending and prepared write, and
-// evicts the results of expired requests.
+// AdvanceGC raises the GC threshold, which stays below every pending and prepared write and obeys
+// the shard's GCPolicy, and evicts the results of expired requests.
 type AdvanceGC struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Threshold     uint64                 `protobuf:"fixed64,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
@@ -541,6 +558,149 @@ func (x *AdvanceGC) GetThreshold() uint64 {
 	return 0
 }
 
+// GCPolicy says which versions garbage collection must keep. The directory has the current one, and
+// each shard logs a copy with the holds that overlap it.
+type GCPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each change.
+	Version                    uint64 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	HistoryNanoseconds         int64  `protobuf:"varint,2,opt,name=history_nanoseconds,json=historyNanoseconds,proto3" json:"history_nanoseconds,omitempty"`
+	ErasureDeadlineNanoseconds int64  `protobuf:"varint,3,opt,name=erasure_deadline_nanoseconds,json=erasureDeadlineNanoseconds,proto3" json:"erasure_deadline_nanoseconds,omitempty"`
+	// Sorted by name.
+	Holds []*HoldRecord `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
+	// That of the cluster's first policy. It applies to the receipts that store no deadline.
+	FirstErasureDeadlineNanoseconds int64 `protobuf:"varint,5,opt,name=first_erasure_deadline_nanoseconds,json=firstErasureDeadlineNanoseconds,proto3" json:"first_erasure_deadline_nanoseconds,omitempty"`
+	unknownFields                   protoimpl.UnknownFields
+	sizeCache                       protoimpl.SizeCache
+}
+
+func (x *GCPolicy) Reset() {
+	*x = GCPolicy{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GCPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GCPolicy) ProtoMessage() {}
+
+func (x *GCPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GCPolicy.ProtoReflect.Descriptor instead.
+func (*GCPolicy) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GCPolicy) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GCPolicy) GetHistoryNanoseconds() int64 {
+	if x != nil {
+		return x.HistoryNanoseconds
+	}
+	return 0
+}
+
+func (x *GCPolicy) GetErasureDeadlineNanoseconds() int64 {
+	if x != nil {
+		return x.ErasureDeadlineNanoseconds
+	}
+	return 0
+}
+
+func (x *GCPolicy) GetHolds() []*HoldRecord {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *GCPolicy) GetFirstErasureDeadlineNanoseconds() int64 {
+	if x != nil {
+		return x.FirstErasureDeadlineNanoseconds
+	}
+	return 0
+}
+
+type HoldRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hold  *tidemarkpb.Hold       `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	// The policy version that last changed this record.
+	Version uint64 `protobuf:"fixed64,2,opt,name=version,proto3" json:"version,omitempty"`
+	// How long the hold lasts from that change, on a monotonic clock. Zero means until it is released.
+	RemainingNanoseconds int64 `protobuf:"varint,3,opt,name=remaining_nanoseconds,json=remainingNanoseconds,proto3" json:"remaining_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *HoldRecord) Reset() {
+	*x = HoldRecord{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRecord) ProtoMessage() {}
+
+func (x *HoldRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
+func (*HoldRecord) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HoldRecord) GetHold() *tidemarkpb.Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *HoldRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *HoldRecord) GetRemainingNanoseconds() int64 {
+	if x != nil {
+		return x.RemainingNanoseconds
+	}
+	return 0
+}
+
 // Split moves [keys[i], keys[i+1]) to the new shard shard_ids[i].
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -554,7 +714,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +726,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +739,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -616,7 +776,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +788,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +801,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -675,7 +835,7 @@ type ReleaseReceipts struct {
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +847,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +860,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -720,7 +880,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +892,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +905,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -767,7 +927,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +939,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +952,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -814,7 +974,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +986,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +999,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -868,7 +1028,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1040,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1053,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -926,7 +1086,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1098,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1111,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -997,7 +1157,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1169,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1182,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1062,13 +1222,15 @@ type Receipt struct {
 	CommitTimestamp uint64                 `protobuf:"fixed64,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	Name            string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	Principal       string                 `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
+	// Zero if the shard had no GCPolicy yet.
+	ErasureDeadline uint64 `protobuf:"fixed64,7,opt,name=erasure_deadline,json=erasureDeadline,proto3" json:"erasure_deadline,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1242,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1255,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1138,6 +1300,13 @@ func (x *Receipt) GetPrincipal() string {
 	return ""
 }
 
+func (x *Receipt) GetErasureDeadline() uint64 {
+	if x != nil {
+		return x.ErasureDeadline
+	}
+	return 0
+}
+
 // Metadata is the part of a checkpoint that is neither a table nor a tombstone.
 type Metadata struct {
 	state            protoimpl.MessageState      `protogen:"open.v1"`
@@ -1157,13 +1326,14 @@ type Metadata struct {
 	Rejoins          []*RejoinRecord  `protobuf:"bytes,13,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
 	// The entries of the shard's latest splits, in log order.
 	Splits        []*LogPosition `protobuf:"bytes,14,rep,name=splits,proto3" json:"splits,omitempty"`
+	GcPolicy      *GCPolicy      `protobuf:"bytes,15,opt,name=gc_policy,json=gcPolicy,proto3" json:"gc_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1345,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1358,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1289,6 +1459,13 @@ func (x *Metadata) GetSplits() []*LogPosition {
 	return nil
 }
 
+func (x *Metadata) GetGcPolicy() *GCPolicy {
+	if x != nil {
+		return x.GcPolicy
+	}
+	return nil
+}
+
 // LogPosition identifies a log entry.
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1300,7 +1477,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1489,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1502,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogPosition) GetIndex() uint64 {
@@ -1356,7 +1533,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1545,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1558,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1429,7 +1606,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1618,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1631,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -1496,7 +1673,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\"\xbb\x05\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xfe\x05\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -1510,7 +1687,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10release_receipts\x18\t \x01(\v2\".tidemark.shard.v1.ReleaseReceiptsH\x00R\x0freleaseReceipts\x12V\n" +
 	"\x13set_cluster_version\x18\n" +
 	" \x01(\v2$.tidemark.shard.v1.SetClusterVersionH\x00R\x11setClusterVersion\x123\n" +
-	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoinB\x06\n" +
+	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoin\x12A\n" +
+	"\rset_gc_policy\x18\f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyH\x00R\vsetGcPolicyB\x06\n" +
 	"\x04kind\"\xa8\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
@@ -1528,7 +1706,18 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06Finish\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\")\n" +
 	"\tAdvanceGC\x12\x1c\n" +
-	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\"X\n" +
+	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\"\x99\x02\n" +
+	"\bGCPolicy\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12/\n" +
+	"\x13history_nanoseconds\x18\x02 \x01(\x03R\x12historyNanoseconds\x12@\n" +
+	"\x1cerasure_deadline_nanoseconds\x18\x03 \x01(\x03R\x1aerasureDeadlineNanoseconds\x123\n" +
+	"\x05holds\x18\x04 \x03(\v2\x1d.tidemark.shard.v1.HoldRecordR\x05holds\x12K\n" +
+	"\"first_erasure_deadline_nanoseconds\x18\x05 \x01(\x03R\x1ffirstErasureDeadlineNanoseconds\"\x82\x01\n" +
+	"\n" +
+	"HoldRecord\x12%\n" +
+	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x06R\aversion\x123\n" +
+	"\x15remaining_nanoseconds\x18\x03 \x01(\x03R\x14remainingNanoseconds\"X\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1565,14 +1754,15 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
-	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xcf\x01\n" +
+	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xfa\x01\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1c\n" +
-	"\tprincipal\x18\x06 \x01(\tR\tprincipal\"\xb3\x05\n" +
+	"\tprincipal\x18\x06 \x01(\tR\tprincipal\x12)\n" +
+	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\"\xed\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1588,7 +1778,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x11request_threshold\x18\v \x01(\x06R\x10requestThreshold\x12:\n" +
 	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\x129\n" +
 	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x126\n" +
-	"\x06splits\x18\x0e \x03(\v2\x1e.tidemark.shard.v1.LogPositionR\x06splits\"7\n" +
+	"\x06splits\x18\x0e \x03(\v2\x1e.tidemark.shard.v1.LogPositionR\x06splits\x128\n" +
+	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe0\x01\n" +
@@ -1616,7 +1807,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -1624,66 +1815,73 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolve)(nil),                      // 3: tidemark.shard.v1.Resolve
 	(*Finish)(nil),                       // 4: tidemark.shard.v1.Finish
 	(*AdvanceGC)(nil),                    // 5: tidemark.shard.v1.AdvanceGC
-	(*Split)(nil),                        // 6: tidemark.shard.v1.Split
-	(*ChangeReplicas)(nil),               // 7: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 8: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 9: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 10: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 11: tidemark.shard.v1.RejoinRecord
-	(*Membership)(nil),                   // 12: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 13: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 14: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 15: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 16: tidemark.shard.v1.Metadata
-	(*LogPosition)(nil),                  // 17: tidemark.shard.v1.LogPosition
-	(*ClientResults)(nil),                // 18: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 19: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 20: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 21: tidemark.v1.RequestId
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 22: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 23: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 24: tidemark.v1.Error
-	(*tidemarkpb.Span)(nil),              // 25: tidemark.v1.Span
-	(tidemarkpb.ErrorCode)(0),            // 26: tidemark.v1.ErrorCode
+	(*GCPolicy)(nil),                     // 6: tidemark.shard.v1.GCPolicy
+	(*HoldRecord)(nil),                   // 7: tidemark.shard.v1.HoldRecord
+	(*Split)(nil),                        // 8: tidemark.shard.v1.Split
+	(*ChangeReplicas)(nil),               // 9: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 10: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 11: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 12: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 13: tidemark.shard.v1.RejoinRecord
+	(*Membership)(nil),                   // 14: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 15: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 16: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 17: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 18: tidemark.shard.v1.Metadata
+	(*LogPosition)(nil),                  // 19: tidemark.shard.v1.LogPosition
+	(*ClientResults)(nil),                // 20: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 21: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 22: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 23: tidemark.v1.RequestId
+	(*tidemarkpb.Hold)(nil),              // 24: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 25: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 26: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 27: tidemark.v1.Error
+	(*tidemarkpb.Span)(nil),              // 28: tidemark.v1.Span
+	(tidemarkpb.ErrorCode)(0),            // 29: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	20, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	22, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	3,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
 	4,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
 	5,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
-	6,  // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	7,  // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	8,  // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	9,  // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	10, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
-	20, // 11: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	21, // 12: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	21, // 13: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	21, // 14: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	22, // 15: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	23, // 16: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	11, // 17: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	20, // 18: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	24, // 19: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	20, // 20: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	21, // 21: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	25, // 22: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	23, // 23: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	13, // 24: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	14, // 25: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	15, // 26: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	18, // 27: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	11, // 28: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	17, // 29: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
-	19, // 30: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	26, // 31: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
+	9,  // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	10, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	11, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	12, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	6,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	22, // 12: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	23, // 13: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	23, // 14: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	23, // 15: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	7,  // 16: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	24, // 17: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	25, // 18: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	26, // 19: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	13, // 20: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	22, // 21: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	27, // 22: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	22, // 23: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	23, // 24: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	28, // 25: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	26, // 26: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	15, // 27: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	16, // 28: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	17, // 29: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	20, // 30: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	13, // 31: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	19, // 32: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
+	6,  // 33: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	21, // 34: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	29, // 35: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -1703,6 +1901,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_ReleaseReceipts)(nil),
 		(*Command_SetClusterVersion)(nil),
 		(*Command_Rejoin)(nil),
+		(*Command_SetGcPolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1710,7 +1909,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
