@@ -550,8 +550,11 @@ type PurgeOptions struct {
 	// For a named write without a cutoff: take none, and fail with CUTOFF_TIMEOUT unless an earlier
 	// call has claimed the name. A client sets it after its own GetTimestamp has timed out.
 	RequiresClaim bool `protobuf:"varint,9,opt,name=requires_claim,json=requiresClaim,proto3" json:"requires_claim,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a named write: how the caller chose the cutoff, such as "default" or "--written-before 2160h0m0s".
+	// A rerun that has another one, and another cutoff, is refused.
+	CutoffArgument string `protobuf:"bytes,10,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PurgeOptions) Reset() {
@@ -619,13 +622,22 @@ func (x *PurgeOptions) GetRequiresClaim() bool {
 	return false
 }
 
+func (x *PurgeOptions) GetCutoffArgument() string {
+	if x != nil {
+		return x.CutoffArgument
+	}
+	return ""
+}
+
 type WriteResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// The cutoff of the write's range deletes, if it has any.
 	Cutoff uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// Identifies the receipt of the write's range deletes, if it has any.
-	PurgeId       string `protobuf:"bytes,3,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	PurgeId string `protobuf:"bytes,3,opt,name=purge_id,json=purgeId,proto3" json:"purge_id,omitempty"`
+	// Another request with the same purge name had committed. This is its result, and nothing was written.
+	AlreadyRun    bool `protobuf:"varint,4,opt,name=already_run,json=alreadyRun,proto3" json:"already_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,6 +691,13 @@ func (x *WriteResponse) GetPurgeId() string {
 		return x.PurgeId
 	}
 	return ""
+}
+
+func (x *WriteResponse) GetAlreadyRun() bool {
+	if x != nil {
+		return x.AlreadyRun
+	}
+	return false
 }
 
 type Row struct {
@@ -1921,18 +1940,22 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xc6\x01\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xef\x01\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
 	"allowLarge\x12\x1c\n" +
 	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12<\n" +
 	"\x1acutoff_timeout_nanoseconds\x18\b \x01(\x04R\x18cutoffTimeoutNanoseconds\x12%\n" +
-	"\x0erequires_claim\x18\t \x01(\bR\rrequiresClaim\"m\n" +
+	"\x0erequires_claim\x18\t \x01(\bR\rrequiresClaim\x12'\n" +
+	"\x0fcutoff_argument\x18\n" +
+	" \x01(\tR\x0ecutoffArgument\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
-	"\bpurge_id\x18\x03 \x01(\tR\apurgeId\"K\n" +
+	"\bpurge_id\x18\x03 \x01(\tR\apurgeId\x12\x1f\n" +
+	"\valready_run\x18\x04 \x01(\bR\n" +
+	"alreadyRun\"K\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +

@@ -529,9 +529,11 @@ func (x *ListPurgesResponse) GetExpiredThrough() uint64 {
 }
 
 type CheckPurgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	Cutoff        uint64                 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Zero only with purge.requires_claim.
+	Cutoff        uint64        `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Purge         *PurgeOptions `protobuf:"bytes,3,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,8 +582,21 @@ func (x *CheckPurgeRequest) GetCutoff() uint64 {
 	return 0
 }
 
+func (x *CheckPurgeRequest) GetPurge() *PurgeOptions {
+	if x != nil {
+		return x.Purge
+	}
+	return nil
+}
+
 type CheckPurgeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cutoff that the write would have: that of the first run with its name, if there was one.
+	Cutoff uint64 `protobuf:"fixed64,1,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// Set if a purge with the name has committed, so that the write would change nothing.
+	EarlierPurgeId string `protobuf:"bytes,2,opt,name=earlier_purge_id,json=earlierPurgeId,proto3" json:"earlier_purge_id,omitempty"`
+	// A run with the name has begun and not committed. The write would complete it.
+	IsInterrupted bool `protobuf:"varint,3,opt,name=is_interrupted,json=isInterrupted,proto3" json:"is_interrupted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,6 +629,27 @@ func (x *CheckPurgeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use CheckPurgeResponse.ProtoReflect.Descriptor instead.
 func (*CheckPurgeResponse) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CheckPurgeResponse) GetCutoff() uint64 {
+	if x != nil {
+		return x.Cutoff
+	}
+	return 0
+}
+
+func (x *CheckPurgeResponse) GetEarlierPurgeId() string {
+	if x != nil {
+		return x.EarlierPurgeId
+	}
+	return ""
+}
+
+func (x *CheckPurgeResponse) GetIsInterrupted() bool {
+	if x != nil {
+		return x.IsInterrupted
+	}
+	return false
 }
 
 // Hold keeps a span readable from a timestamp on, which delays the erasure of later deletes in it.
@@ -1217,11 +1253,15 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x12ListPurgesResponse\x12*\n" +
 	"\x06purges\x18\x01 \x03(\v2\x12.tidemark.v1.PurgeR\x06purges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fexpired_through\x18\x03 \x01(\x06R\x0eexpiredThrough\"T\n" +
+	"\x0fexpired_through\x18\x03 \x01(\x06R\x0eexpiredThrough\"\x85\x01\n" +
 	"\x11CheckPurgeRequest\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
-	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\"\x14\n" +
-	"\x12CheckPurgeResponse\"\xcf\x01\n" +
+	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12/\n" +
+	"\x05purge\x18\x03 \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\"}\n" +
+	"\x12CheckPurgeResponse\x12\x16\n" +
+	"\x06cutoff\x18\x01 \x01(\x06R\x06cutoff\x12(\n" +
+	"\x10earlier_purge_id\x18\x02 \x01(\tR\x0eearlierPurgeId\x12%\n" +
+	"\x0eis_interrupted\x18\x03 \x01(\bR\risInterrupted\"\xcf\x01\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
@@ -1320,6 +1360,7 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*GetPurgeSettingsRequest)(nil),    // 16: tidemark.v1.GetPurgeSettingsRequest
 	(*ChangePurgeSettingsRequest)(nil), // 17: tidemark.v1.ChangePurgeSettingsRequest
 	(*Span)(nil),                       // 18: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 19: tidemark.v1.PurgeOptions
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
 	18, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
@@ -1329,31 +1370,32 @@ var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
 	18, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
 	18, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	18, // 7: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	18, // 8: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
-	9,  // 9: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	14, // 10: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	4,  // 11: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 12: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 13: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	16, // 14: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	17, // 15: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 16: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 17: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 18: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	2,  // 19: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 20: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 21: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	15, // 22: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	15, // 23: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 24: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 25: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 26: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	19, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	18, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	18, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	9,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	14, // 11: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	4,  // 12: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 13: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 14: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	16, // 15: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	17, // 16: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 17: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 18: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 19: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	2,  // 20: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 21: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 22: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	15, // 23: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	15, // 24: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 25: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 26: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 27: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }

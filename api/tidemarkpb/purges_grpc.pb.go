@@ -39,7 +39,7 @@ type PurgesClient interface {
 	GetPurge(ctx context.Context, in *GetPurgeRequest, opts ...grpc.CallOption) (*Purge, error)
 	// ListPurges returns receipts, newest first.
 	ListPurges(ctx context.Context, in *ListPurgesRequest, opts ...grpc.CallOption) (*ListPurgesResponse, error)
-	// CheckPurge fails as a write of the range deletes would if they exceed the cluster's limits.
+	// CheckPurge fails as a write of the range deletes would because of its name or the cluster's limits.
 	CheckPurge(ctx context.Context, in *CheckPurgeRequest, opts ...grpc.CallOption) (*CheckPurgeResponse, error)
 	// GetSettings returns the limits, the retention of receipts and the active GC holds.
 	GetSettings(ctx context.Context, in *GetPurgeSettingsRequest, opts ...grpc.CallOption) (*PurgeSettings, error)
@@ -151,7 +151,7 @@ type PurgesServer interface {
 	GetPurge(context.Context, *GetPurgeRequest) (*Purge, error)
 	// ListPurges returns receipts, newest first.
 	ListPurges(context.Context, *ListPurgesRequest) (*ListPurgesResponse, error)
-	// CheckPurge fails as a write of the range deletes would if they exceed the cluster's limits.
+	// CheckPurge fails as a write of the range deletes would because of its name or the cluster's limits.
 	CheckPurge(context.Context, *CheckPurgeRequest) (*CheckPurgeResponse, error)
 	// GetSettings returns the limits, the retention of receipts and the active GC holds.
 	GetSettings(context.Context, *GetPurgeSettingsRequest) (*PurgeSettings, error)

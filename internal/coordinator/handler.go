@@ -55,7 +55,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
 			// Without a record, the write aborted, or every part that its commit needed is resolved.
 			pending := state.FindPending(shardpb.ConvertRequestID(request.GetDecision))
-			return &coordinatorpb.ShardResponse{Timestamp: pending.GetCommitTimestamp(), IsUndecided: pending != nil && !pending.IsDecided()}
+			return &coordinatorpb.ShardResponse{Timestamp: pending.GetCommitTimestamp(), IsInProgress: pending != nil && !pending.IsDecided()}
 		})
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)

@@ -161,7 +161,7 @@ func (led *ledShard) queryDecision(prepared *shard.PreparedWrite) {
 		return &coordinatorpb.ShardRequest{GetDecision: prepared.Part.Id}
 	}
 	led.queryJob.newKeyCall(prepared.HomeKey, buildRequest, func(response *coordinatorpb.ShardResponse) {
-		if response.Error != nil || response.IsUndecided {
+		if response.Error != nil || response.IsInProgress {
 			delete(led.querying, id)
 			return
 		}

@@ -37,7 +37,7 @@ type ShardRequest struct {
 	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// Serve a direct write, get or scan.
 	Request *tidemarkpb.Request `protobuf:"bytes,7,opt,name=request,proto3" json:"request,omitempty"`
-	// Log a Prepare or Resolve.
+	// Log a Prepare, Order, Resolve or Cancel.
 	Command *shardpb.Command `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
 	// Return the timestamp of a latest read of the shard's keys in [key, end).
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
@@ -49,6 +49,8 @@ type ShardRequest struct {
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
 	// Respond once the replica has applied this timestamp, which a voter has reported, or a higher one.
 	WaitForCommit uint64 `protobuf:"fixed64,13,opt,name=wait_for_commit,json=waitForCommit,proto3" json:"wait_for_commit,omitempty"`
+	// Return the result of the write whose home key is key, or no response if it has not been logged.
+	FindResult *ResultQuery `protobuf:"bytes,20,opt,name=find_result,json=findResult,proto3" json:"find_result,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
 	Relay         *Relay `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -176,11 +178,79 @@ func (x *ShardRequest) GetWaitForCommit() uint64 {
 	return 0
 }
 
+func (x *ShardRequest) GetFindResult() *ResultQuery {
+	if x != nil {
+		return x.FindResult
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetRelay() *Relay {
 	if x != nil {
 		return x.Relay
 	}
 	return nil
+}
+
+// ResultQuery names a write. The hashes are as in WriteResult.
+type ResultQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	OperationHash uint32                 `protobuf:"fixed32,2,opt,name=operation_hash,json=operationHash,proto3" json:"operation_hash,omitempty"`
+	ValueHash     uint32                 `protobuf:"fixed32,3,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResultQuery) Reset() {
+	*x = ResultQuery{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResultQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResultQuery) ProtoMessage() {}
+
+func (x *ResultQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
+func (*ResultQuery) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ResultQuery) GetOperationHash() uint32 {
+	if x != nil {
+		return x.OperationHash
+	}
+	return 0
+}
+
+func (x *ResultQuery) GetValueHash() uint32 {
+	if x != nil {
+		return x.ValueHash
+	}
+	return 0
 }
 
 // Relay asks a follower to pass a request that needs the leader on to it.
@@ -195,7 +265,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +277,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +290,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -241,21 +311,21 @@ type ShardResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Error  *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Routes []*tidemarkpb.Route    `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	// The result of request, which has no error.
+	// The result of request, which has no error, or of find_result.
 	Response *tidemarkpb.Response `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
-	// The prepare, read or highest timestamp. For get_decision, the commit timestamp or zero.
+	// The prepare, read or highest timestamp.
 	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The operation covered [key, covered_end). Empty means no bound.
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
-	// For get_decision: the write may still commit or abort.
-	IsUndecided   bool `protobuf:"varint,6,opt,name=is_undecided,json=isUndecided,proto3" json:"is_undecided,omitempty"`
+	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
+	IsInProgress  bool `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +337,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +350,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -318,9 +388,9 @@ func (x *ShardResponse) GetCoveredEnd() []byte {
 	return nil
 }
 
-func (x *ShardResponse) GetIsUndecided() bool {
+func (x *ShardResponse) GetIsInProgress() bool {
 	if x != nil {
-		return x.IsUndecided
+		return x.IsInProgress
 	}
 	return false
 }
@@ -335,7 +405,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +417,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +430,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Announcement) GetTimestamp() uint64 {
@@ -374,7 +444,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xbb\x04\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x82\x05\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -391,19 +461,26 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	" \x01(\bR\x13getHighestTimestamp\x129\n" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12&\n" +
-	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\x124\n" +
-	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"^\n" +
+	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\x12E\n" +
+	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
+	"findResult\x124\n" +
+	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"{\n" +
+	"\vResultQuery\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12%\n" +
+	"\x0eoperation_hash\x18\x02 \x01(\aR\roperationHash\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xfa\x01\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xfd\x01\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
 	"\bresponse\x18\x03 \x01(\v2\x15.tidemark.v1.ResponseR\bresponse\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
-	"coveredEnd\x12!\n" +
-	"\fis_undecided\x18\x06 \x01(\bR\visUndecided\",\n" +
+	"coveredEnd\x12$\n" +
+	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\",\n" +
 	"\fAnnouncement\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestampB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
@@ -419,32 +496,35 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),         // 0: tidemark.coordinator.v1.ShardRequest
-	(*Relay)(nil),                // 1: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),        // 2: tidemark.coordinator.v1.ShardResponse
-	(*Announcement)(nil),         // 3: tidemark.coordinator.v1.Announcement
-	(*tidemarkpb.Request)(nil),   // 4: tidemark.v1.Request
-	(*shardpb.Command)(nil),      // 5: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil), // 6: tidemark.v1.RequestId
-	(*tidemarkpb.Error)(nil),     // 7: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),     // 8: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),  // 9: tidemark.v1.Response
+	(*ResultQuery)(nil),          // 1: tidemark.coordinator.v1.ResultQuery
+	(*Relay)(nil),                // 2: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),        // 3: tidemark.coordinator.v1.ShardResponse
+	(*Announcement)(nil),         // 4: tidemark.coordinator.v1.Announcement
+	(*tidemarkpb.Request)(nil),   // 5: tidemark.v1.Request
+	(*shardpb.Command)(nil),      // 6: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil), // 7: tidemark.v1.RequestId
+	(*tidemarkpb.Error)(nil),     // 8: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),     // 9: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),  // 10: tidemark.v1.Response
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	4, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	5, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	6, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	1, // 3: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	7, // 4: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	8, // 5: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	9, // 6: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	5,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	6,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	7,  // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	1,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	2,  // 4: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	7,  // 5: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	8,  // 6: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	9,  // 7: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	10, // 8: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -458,7 +538,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,10 +28,12 @@ type Claim struct {
 	// The SHA-256 hash of the write's spans, mutations and precondition.
 	Fingerprint []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Cutoff      uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// The ID under which every caller sends the write, until it aborts or expires.
-	Id            *tidemarkpb.RequestId `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The only ID under which a write with the name can still commit. Unset if the name was released.
+	Id *tidemarkpb.RequestId `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// That of the first run's PurgeOptions.
+	CutoffArgument string `protobuf:"bytes,4,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -83,6 +85,13 @@ func (x *Claim) GetId() *tidemarkpb.RequestId {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Claim) GetCutoffArgument() string {
+	if x != nil {
+		return x.CutoffArgument
+	}
+	return ""
 }
 
 // MeasureRequest asks a replica how much a purge removes from its shard.
@@ -213,11 +222,12 @@ var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"i\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\x92\x01\n" +
 	"\x05Claim\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12&\n" +
-	"\x02id\x18\x03 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\"\x8d\x01\n" +
+	"\x02id\x18\x03 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
+	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\"\x8d\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +

@@ -39,6 +39,8 @@ type Command struct {
 	//	*Command_SetClusterVersion
 	//	*Command_Rejoin
 	//	*Command_SetGcPolicy
+	//	*Command_Order
+	//	*Command_Cancel
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -189,6 +191,24 @@ func (x *Command) GetSetGcPolicy() *GCPolicy {
 	return nil
 }
 
+func (x *Command) GetOrder() *Order {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Order); ok {
+			return x.Order
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCancel() *Cancel {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Cancel); ok {
+			return x.Cancel
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -243,6 +263,14 @@ type Command_SetGcPolicy struct {
 	SetGcPolicy *GCPolicy `protobuf:"bytes,12,opt,name=set_gc_policy,json=setGcPolicy,proto3,oneof"`
 }
 
+type Command_Order struct {
+	Order *Order `protobuf:"bytes,15,opt,name=order,proto3,oneof"`
+}
+
+type Command_Cancel struct {
+	Cancel *Cancel `protobuf:"bytes,20,opt,name=cancel,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -266,6 +294,10 @@ func (*Command_SetClusterVersion) isCommand_Kind() {}
 func (*Command_Rejoin) isCommand_Kind() {}
 
 func (*Command_SetGcPolicy) isCommand_Kind() {}
+
+func (*Command_Order) isCommand_Kind() {}
+
+func (*Command_Cancel) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -349,7 +381,7 @@ func (x *Prepare) GetPendingTimestamp() uint64 {
 	return 0
 }
 
-// Decide logs the home shard's decision and resolves its own part. The first decision is final.
+// Decide logs the home shard's decision, and discards its own part after an abort. The first decision is final.
 // A commit becomes an abort if the precondition fails or an undecided write overlaps its key.
 type Decide struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -357,8 +389,10 @@ type Decide struct {
 	Commit bool                   `protobuf:"varint,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The highest prepare timestamp. The command's timestamp exceeds it and is the commit timestamp.
 	HighestPrepareTimestamp uint64 `protobuf:"fixed64,3,opt,name=highest_prepare_timestamp,json=highestPrepareTimestamp,proto3" json:"highest_prepare_timestamp,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Unset only in entries of older releases, whose commit also applies the home shard's part and adds the receipt.
+	DefersResolution bool `protobuf:"varint,4,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -412,19 +446,84 @@ func (x *Decide) GetHighestPrepareTimestamp() uint64 {
 	return 0
 }
 
+func (x *Decide) GetDefersResolution() bool {
+	if x != nil {
+		return x.DefersResolution
+	}
+	return false
+}
+
+// Order raises a participant's timestamp above the commit timestamp of a write. No part of the write
+// becomes visible before every participant has logged it.
+type Order struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Resolve *Resolve               `protobuf:"bytes,1,opt,name=resolve,proto3" json:"resolve,omitempty"`
+	// If set, it contains every key of the write outside the home shard. A shard that contains it is
+	// the only participant, and applies resolve at once.
+	ParticipantSpan *tidemarkpb.Span `protobuf:"bytes,2,opt,name=participant_span,json=participantSpan,proto3" json:"participant_span,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Order) Reset() {
+	*x = Order{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Order) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Order) ProtoMessage() {}
+
+func (x *Order) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Order.ProtoReflect.Descriptor instead.
+func (*Order) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Order) GetResolve() *Resolve {
+	if x != nil {
+		return x.Resolve
+	}
+	return nil
+}
+
+func (x *Order) GetParticipantSpan() *tidemarkpb.Span {
+	if x != nil {
+		return x.ParticipantSpan
+	}
+	return nil
+}
+
 // Resolve applies or discards a participant's part. It succeeds if the shard has no such part.
 type Resolve struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Zero to abort.
 	CommitTimestamp uint64 `protobuf:"fixed64,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not zero, a part with another home key belongs to another write with the same ID, and stays.
+	HomeKeyHash   uint64 `protobuf:"fixed64,3,opt,name=home_key_hash,json=homeKeyHash,proto3" json:"home_key_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +535,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +548,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resolve) GetId() *tidemarkpb.RequestId {
@@ -466,18 +565,27 @@ func (x *Resolve) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *Resolve) GetHomeKeyHash() uint64 {
+	if x != nil {
+		return x.HomeKeyHash
+	}
+	return 0
+}
+
 // Finish replaces a decided pending write by its result. For a commit, every part must have been
 // resolved, because retries are then acknowledged and participants that ask are told to abort.
 type Finish struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// If not zero, the generation that the shard must have. Its own part may then be unresolved.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +597,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +610,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Finish) GetId() *tidemarkpb.RequestId {
@@ -510,6 +618,75 @@ func (x *Finish) GetId() *tidemarkpb.RequestId {
 		return x.Id
 	}
 	return nil
+}
+
+func (x *Finish) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Cancel gives the result ABORTED to a request ID that is not pending, finished or expired.
+type Cancel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The ID and generation that the shard must have.
+	ShardId       uint64 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Generation    uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cancel) Reset() {
+	*x = Cancel{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancel) ProtoMessage() {}
+
+func (x *Cancel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
+func (*Cancel) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Cancel) GetId() *tidemarkpb.RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Cancel) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Cancel) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // AdvanceGC raises the GC threshold, which stays below every pending and prepared write and obeys
@@ -523,7 +700,7 @@ type AdvanceGC struct {
 
 func (x *AdvanceGC) Reset() {
 	*x = AdvanceGC{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +712,7 @@ func (x *AdvanceGC) String() string {
 func (*AdvanceGC) ProtoMessage() {}
 
 func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +725,7 @@ func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceGC.ProtoReflect.Descriptor instead.
 func (*AdvanceGC) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdvanceGC) GetThreshold() uint64 {
@@ -576,7 +753,7 @@ type GCPolicy struct {
 
 func (x *GCPolicy) Reset() {
 	*x = GCPolicy{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +765,7 @@ func (x *GCPolicy) String() string {
 func (*GCPolicy) ProtoMessage() {}
 
 func (x *GCPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +778,7 @@ func (x *GCPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCPolicy.ProtoReflect.Descriptor instead.
 func (*GCPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GCPolicy) GetVersion() uint64 {
@@ -652,7 +829,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +841,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +854,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldRecord) GetHold() *tidemarkpb.Hold {
@@ -714,7 +891,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +903,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +916,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -776,7 +953,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +965,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +978,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -827,15 +1004,16 @@ func (x *ChangeReplicas) GetNextReplicaSequence() uint32 {
 
 // ReleaseReceipts drops the receipts that the directory now stores.
 type ReleaseReceipts struct {
-	state                  protoimpl.MessageState `protogen:"open.v1"`
-	ThroughCommitTimestamp uint64                 `protobuf:"fixed64,1,opt,name=through_commit_timestamp,json=throughCommitTimestamp,proto3" json:"through_commit_timestamp,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Compared with a receipt's finish_timestamp if it has one.
+	ThroughCommitTimestamp uint64 `protobuf:"fixed64,1,opt,name=through_commit_timestamp,json=throughCommitTimestamp,proto3" json:"through_commit_timestamp,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -847,7 +1025,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1038,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -880,7 +1058,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +1070,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1083,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -927,7 +1105,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1117,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1130,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -974,7 +1152,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1164,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1177,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -1028,7 +1206,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1218,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1231,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1079,14 +1257,16 @@ type PendingWrite struct {
 	// Set once the write has committed.
 	CommitTimestamp uint64 `protobuf:"fixed64,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// Set once the write has aborted: ABORTED or PRECONDITION_FAILED.
-	Error         *tidemarkpb.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *tidemarkpb.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// That of the Decide.
+	DefersResolution bool `protobuf:"varint,5,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1278,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1291,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1142,6 +1322,13 @@ func (x *PendingWrite) GetError() *tidemarkpb.Error {
 	return nil
 }
 
+func (x *PendingWrite) GetDefersResolution() bool {
+	if x != nil {
+		return x.DefersResolution
+	}
+	return false
+}
+
 // PreparedWrite is the unresolved part of a cross-shard write that lies in one shard.
 type PreparedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1344,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1356,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1369,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1224,13 +1411,15 @@ type Receipt struct {
 	Principal       string                 `protobuf:"bytes,6,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Zero if the shard had no GCPolicy yet.
 	ErasureDeadline uint64 `protobuf:"fixed64,7,opt,name=erasure_deadline,json=erasureDeadline,proto3" json:"erasure_deadline,omitempty"`
+	// The timestamp of the Finish that added the receipt, if one did. The directory does not store it.
+	FinishTimestamp uint64 `protobuf:"fixed64,10,opt,name=finish_timestamp,json=finishTimestamp,proto3" json:"finish_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1431,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1444,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1307,6 +1496,13 @@ func (x *Receipt) GetErasureDeadline() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetFinishTimestamp() uint64 {
+	if x != nil {
+		return x.FinishTimestamp
+	}
+	return 0
+}
+
 // Metadata is the part of a checkpoint that is neither a table nor a tombstone.
 type Metadata struct {
 	state            protoimpl.MessageState      `protogen:"open.v1"`
@@ -1333,7 +1529,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1541,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1554,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1477,7 +1673,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1685,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1698,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogPosition) GetIndex() uint64 {
@@ -1533,7 +1729,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1741,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1754,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1599,14 +1795,18 @@ type WriteResult struct {
 	// The commit timestamp or, for PRECONDITION_FAILED, the key's timestamp.
 	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Zero unless the write has range deletes.
-	Cutoff        uint64 `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Cutoff uint64 `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	// Hashes of the write without its values, and of its values. Zero matches every write. The second
+	// becomes zero when the GC threshold reaches timestamp, so that no trace of a value outlives its erasure.
+	OperationHash uint32 `protobuf:"fixed32,6,opt,name=operation_hash,json=operationHash,proto3" json:"operation_hash,omitempty"`
+	ValueHash     uint32 `protobuf:"fixed32,7,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1818,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1831,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -1669,11 +1869,25 @@ func (x *WriteResult) GetCutoff() uint64 {
 	return 0
 }
 
+func (x *WriteResult) GetOperationHash() uint32 {
+	if x != nil {
+		return x.OperationHash
+	}
+	return 0
+}
+
+func (x *WriteResult) GetValueHash() uint32 {
+	if x != nil {
+		return x.ValueHash
+	}
+	return 0
+}
+
 var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xfe\x05\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xe5\x06\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -1688,23 +1902,39 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x13set_cluster_version\x18\n" +
 	" \x01(\v2$.tidemark.shard.v1.SetClusterVersionH\x00R\x11setClusterVersion\x123\n" +
 	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoin\x12A\n" +
-	"\rset_gc_policy\x18\f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyH\x00R\vsetGcPolicyB\x06\n" +
+	"\rset_gc_policy\x18\f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyH\x00R\vsetGcPolicy\x120\n" +
+	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
+	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancelB\x06\n" +
 	"\x04kind\"\xa8\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
-	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\"\x84\x01\n" +
+	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\"\xb1\x01\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
-	"\x19highest_prepare_timestamp\x18\x03 \x01(\x06R\x17highestPrepareTimestamp\"\\\n" +
+	"\x19highest_prepare_timestamp\x18\x03 \x01(\x06R\x17highestPrepareTimestamp\x12+\n" +
+	"\x11defers_resolution\x18\x04 \x01(\bR\x10defersResolution\"{\n" +
+	"\x05Order\x124\n" +
+	"\aresolve\x18\x01 \x01(\v2\x1a.tidemark.shard.v1.ResolveR\aresolve\x12<\n" +
+	"\x10participant_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x0fparticipantSpan\"\x80\x01\n" +
 	"\aResolve\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"0\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\x12\"\n" +
+	"\rhome_key_hash\x18\x03 \x01(\x06R\vhomeKeyHash\"P\n" +
 	"\x06Finish\x12&\n" +
-	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\")\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"k\n" +
+	"\x06Cancel\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\")\n" +
 	"\tAdvanceGC\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\"\x99\x02\n" +
 	"\bGCPolicy\x12\x18\n" +
@@ -1744,17 +1974,18 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x129\n" +
-	"\arejoins\x18\x02 \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xb6\x01\n" +
+	"\arejoins\x18\x02 \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xe3\x01\n" +
 	"\fPendingWrite\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\arequest\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12(\n" +
-	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\"\xa4\x01\n" +
+	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12+\n" +
+	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\xa4\x01\n" +
 	"\rPreparedWrite\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
-	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xfa\x01\n" +
+	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xa5\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
@@ -1762,7 +1993,9 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x04 \x01(\x06R\x0fcommitTimestamp\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x1c\n" +
 	"\tprincipal\x18\x06 \x01(\tR\tprincipal\x12)\n" +
-	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\"\xed\x05\n" +
+	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
+	"\x10finish_timestamp\x18\n" +
+	" \x01(\x06R\x0ffinishTimestamp\"\xed\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1787,13 +2020,16 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x12:\n" +
 	"\x19highest_request_timestamp\x18\x03 \x01(\x06R\x17highestRequestTimestamp\x128\n" +
-	"\aresults\x18\x04 \x03(\v2\x1e.tidemark.shard.v1.WriteResultR\aresults\"\xb8\x01\n" +
+	"\aresults\x18\x04 \x03(\v2\x1e.tidemark.shard.v1.WriteResultR\aresults\"\xfe\x01\n" +
 	"\vWriteResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12+\n" +
 	"\x11request_timestamp\x18\x02 \x01(\x06R\x10requestTimestamp\x12*\n" +
 	"\x04code\x18\x03 \x01(\x0e2\x16.tidemark.v1.ErrorCodeR\x04code\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x16\n" +
-	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoffB4Z2github.com/wilvane/tidemark/internal/shard/shardpbb\x06proto3"
+	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12%\n" +
+	"\x0eoperation_hash\x18\x06 \x01(\aR\roperationHash\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18\a \x01(\aR\tvalueHashB4Z2github.com/wilvane/tidemark/internal/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -1807,81 +2043,88 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
 	(*Decide)(nil),                       // 2: tidemark.shard.v1.Decide
-	(*Resolve)(nil),                      // 3: tidemark.shard.v1.Resolve
-	(*Finish)(nil),                       // 4: tidemark.shard.v1.Finish
-	(*AdvanceGC)(nil),                    // 5: tidemark.shard.v1.AdvanceGC
-	(*GCPolicy)(nil),                     // 6: tidemark.shard.v1.GCPolicy
-	(*HoldRecord)(nil),                   // 7: tidemark.shard.v1.HoldRecord
-	(*Split)(nil),                        // 8: tidemark.shard.v1.Split
-	(*ChangeReplicas)(nil),               // 9: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 10: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 11: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 12: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 13: tidemark.shard.v1.RejoinRecord
-	(*Membership)(nil),                   // 14: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 15: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 16: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 17: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 18: tidemark.shard.v1.Metadata
-	(*LogPosition)(nil),                  // 19: tidemark.shard.v1.LogPosition
-	(*ClientResults)(nil),                // 20: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 21: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 22: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 23: tidemark.v1.RequestId
-	(*tidemarkpb.Hold)(nil),              // 24: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 25: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 26: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 27: tidemark.v1.Error
-	(*tidemarkpb.Span)(nil),              // 28: tidemark.v1.Span
-	(tidemarkpb.ErrorCode)(0),            // 29: tidemark.v1.ErrorCode
+	(*Order)(nil),                        // 3: tidemark.shard.v1.Order
+	(*Resolve)(nil),                      // 4: tidemark.shard.v1.Resolve
+	(*Finish)(nil),                       // 5: tidemark.shard.v1.Finish
+	(*Cancel)(nil),                       // 6: tidemark.shard.v1.Cancel
+	(*AdvanceGC)(nil),                    // 7: tidemark.shard.v1.AdvanceGC
+	(*GCPolicy)(nil),                     // 8: tidemark.shard.v1.GCPolicy
+	(*HoldRecord)(nil),                   // 9: tidemark.shard.v1.HoldRecord
+	(*Split)(nil),                        // 10: tidemark.shard.v1.Split
+	(*ChangeReplicas)(nil),               // 11: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 12: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 13: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 14: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 15: tidemark.shard.v1.RejoinRecord
+	(*Membership)(nil),                   // 16: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 17: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 18: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 19: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 20: tidemark.shard.v1.Metadata
+	(*LogPosition)(nil),                  // 21: tidemark.shard.v1.LogPosition
+	(*ClientResults)(nil),                // 22: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 23: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 24: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 25: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 26: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 27: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 28: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 29: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 30: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 31: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	22, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	24, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
-	3,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
-	4,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
-	5,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
-	8,  // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	9,  // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	10, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	11, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	12, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
-	6,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	22, // 12: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	23, // 13: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	23, // 14: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	23, // 15: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	7,  // 16: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	24, // 17: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	25, // 18: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	26, // 19: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	13, // 20: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	22, // 21: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	27, // 22: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	22, // 23: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	23, // 24: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	28, // 25: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	26, // 26: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	15, // 27: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	16, // 28: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	17, // 29: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	20, // 30: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	13, // 31: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	19, // 32: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
-	6,  // 33: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	21, // 34: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	29, // 35: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
+	5,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
+	7,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
+	10, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
+	11, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	12, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	13, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	14, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	8,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
+	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
+	24, // 14: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	25, // 15: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	4,  // 16: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
+	26, // 17: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	25, // 18: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	25, // 19: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	25, // 20: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	9,  // 21: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	27, // 22: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	28, // 23: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	29, // 24: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	15, // 25: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	24, // 26: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	30, // 27: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	24, // 28: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	25, // 29: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	26, // 30: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	29, // 31: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	17, // 32: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	18, // 33: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	19, // 34: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	22, // 35: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	15, // 36: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	21, // 37: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
+	8,  // 38: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	23, // 39: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	31, // 40: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -1902,6 +2145,8 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_SetClusterVersion)(nil),
 		(*Command_Rejoin)(nil),
 		(*Command_SetGcPolicy)(nil),
+		(*Command_Order)(nil),
+		(*Command_Cancel)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1909,7 +2154,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
