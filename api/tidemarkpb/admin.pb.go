@@ -1209,7 +1209,13 @@ func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
 }
 
 type ProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's peer protocol version. Any other than the node's own is refused.
+	ProtocolVersion uint32 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// The caller's address, if it belongs to a cluster.
+	MemberAddress string `protobuf:"bytes,2,opt,name=member_address,json=memberAddress,proto3" json:"member_address,omitempty"`
+	// The caller is about to name the node as a founder, so the token must be durable.
+	StoresToken   bool `protobuf:"varint,3,opt,name=stores_token,json=storesToken,proto3" json:"stores_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1250,27 @@ func (*ProbeRequest) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
 }
 
+func (x *ProbeRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetMemberAddress() string {
+	if x != nil {
+		return x.MemberAddress
+	}
+	return ""
+}
+
+func (x *ProbeRequest) GetStoresToken() bool {
+	if x != nil {
+		return x.StoresToken
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The random identifier of the node's data directory.
@@ -1255,10 +1282,13 @@ type ProbeResponse struct {
 	// Zero until the node belongs to a cluster.
 	ClusterId uint64 `protobuf:"fixed64,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The cluster's founding record, if this node is one of its founders.
-	Founding      []byte `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
-	NodeId        uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Founding        []byte `protobuf:"bytes,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	NodeId          uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,8,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// Why a node without a cluster may not found one, or empty.
+	FoundingRefusal string `protobuf:"bytes,9,opt,name=founding_refusal,json=foundingRefusal,proto3" json:"founding_refusal,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -1338,6 +1368,20 @@ func (x *ProbeResponse) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ProbeResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetFoundingRefusal() string {
+	if x != nil {
+		return x.FoundingRefusal
+	}
+	return ""
 }
 
 type JoinRequest struct {
@@ -1565,8 +1609,11 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"2\n" +
 	"\x16FinalizeVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
-	"\x17FinalizeVersionResponse\"\x0e\n" +
-	"\fProbeRequest\"\xce\x01\n" +
+	"\x17FinalizeVersionResponse\"\x83\x01\n" +
+	"\fProbeRequest\x12)\n" +
+	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0emember_address\x18\x02 \x01(\tR\rmemberAddress\x12!\n" +
+	"\fstores_token\x18\x03 \x01(\bR\vstoresToken\"\xa4\x02\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1575,7 +1622,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x05 \x01(\x06R\tclusterId\x12\x1a\n" +
 	"\bfounding\x18\x06 \x01(\fR\bfounding\x12\x17\n" +
-	"\anode_id\x18\a \x01(\rR\x06nodeId\"r\n" +
+	"\anode_id\x18\a \x01(\rR\x06nodeId\x12)\n" +
+	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\x12)\n" +
+	"\x10founding_refusal\x18\t \x01(\tR\x0ffoundingRefusal\"r\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

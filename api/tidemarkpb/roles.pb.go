@@ -73,7 +73,7 @@ func (x ChangeRoleRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRoleRequest_Action.Descriptor instead.
 func (ChangeRoleRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Role gives its users permissions on spans. The roles "admin" and "monitor" are built in, and
@@ -86,6 +86,8 @@ type Role struct {
 	// Permits puts and point deletes.
 	WriteSpans       []*Span `protobuf:"bytes,4,rep,name=write_spans,json=writeSpans,proto3" json:"write_spans,omitempty"`
 	RangeDeleteSpans []*Span `protobuf:"bytes,5,rep,name=range_delete_spans,json=rangeDeleteSpans,proto3" json:"range_delete_spans,omitempty"`
+	// Permits PurgeOptions.allow_large.
+	AllowLargeSpans []*Span `protobuf:"bytes,6,rep,name=allow_large_spans,json=allowLargeSpans,proto3" json:"allow_large_spans,omitempty"`
 	// Permits creating and releasing holds.
 	HoldSpans     []*Span `protobuf:"bytes,7,rep,name=hold_spans,json=holdSpans,proto3" json:"hold_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -153,6 +155,13 @@ func (x *Role) GetWriteSpans() []*Span {
 func (x *Role) GetRangeDeleteSpans() []*Span {
 	if x != nil {
 		return x.RangeDeleteSpans
+	}
+	return nil
+}
+
+func (x *Role) GetAllowLargeSpans() []*Span {
+	if x != nil {
+		return x.AllowLargeSpans
 	}
 	return nil
 }
@@ -244,6 +253,42 @@ func (*ListRolesRequest) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{2}
 }
 
+type WaitForRolesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForRolesRequest) Reset() {
+	*x = WaitForRolesRequest{}
+	mi := &file_api_tidemarkpb_roles_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForRolesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForRolesRequest) ProtoMessage() {}
+
+func (x *WaitForRolesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_roles_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForRolesRequest.ProtoReflect.Descriptor instead.
+func (*WaitForRolesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{3}
+}
+
 type ChangeRoleRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Action        ChangeRoleRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=tidemark.v1.ChangeRoleRequest_Action" json:"action,omitempty"`
@@ -254,7 +299,7 @@ type ChangeRoleRequest struct {
 
 func (x *ChangeRoleRequest) Reset() {
 	*x = ChangeRoleRequest{}
-	mi := &file_api_tidemarkpb_roles_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_roles_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +311,7 @@ func (x *ChangeRoleRequest) String() string {
 func (*ChangeRoleRequest) ProtoMessage() {}
 
 func (x *ChangeRoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_roles_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_roles_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +324,7 @@ func (x *ChangeRoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRoleRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRoleRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{3}
+	return file_api_tidemarkpb_roles_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeRoleRequest) GetAction() ChangeRoleRequest_Action {
@@ -300,7 +345,7 @@ var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x89\x02\n" +
+	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xc8\x02\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x120\n" +
@@ -308,12 +353,14 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"read_spans\x18\x03 \x03(\v2\x11.tidemark.v1.SpanR\treadSpans\x122\n" +
 	"\vwrite_spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\n" +
 	"writeSpans\x12?\n" +
-	"\x12range_delete_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x10rangeDeleteSpans\x120\n" +
+	"\x12range_delete_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x10rangeDeleteSpans\x12=\n" +
+	"\x11allow_large_spans\x18\x06 \x03(\v2\x11.tidemark.v1.SpanR\x0fallowLargeSpans\x120\n" +
 	"\n" +
 	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\"3\n" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\"\x12\n" +
-	"\x10ListRolesRequest\"\xd1\x01\n" +
+	"\x10ListRolesRequest\"\x15\n" +
+	"\x13WaitForRolesRequest\"\xd1\x01\n" +
 	"\x11ChangeRoleRequest\x12=\n" +
 	"\x06action\x18\x01 \x01(\x0e2%.tidemark.v1.ChangeRoleRequest.ActionR\x06action\x12%\n" +
 	"\x04role\x18\x02 \x01(\v2\x11.tidemark.v1.RoleR\x04role\"V\n" +
@@ -322,11 +369,12 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
 	"ACTION_ADD\x10\x01\x12\x11\n" +
 	"\rACTION_REMOVE\x10\x02\x12\x11\n" +
-	"\rACTION_DELETE\x10\x032\x8f\x01\n" +
+	"\rACTION_DELETE\x10\x032\xd8\x01\n" +
 	"\x05Roles\x12A\n" +
 	"\tListRoles\x12\x1d.tidemark.v1.ListRolesRequest\x1a\x15.tidemark.v1.RoleList\x12C\n" +
 	"\n" +
-	"ChangeRole\x12\x1e.tidemark.v1.ChangeRoleRequest\x1a\x15.tidemark.v1.RoleListB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"ChangeRole\x12\x1e.tidemark.v1.ChangeRoleRequest\x1a\x15.tidemark.v1.RoleList\x12G\n" +
+	"\fWaitForRoles\x12 .tidemark.v1.WaitForRolesRequest\x1a\x15.tidemark.v1.RoleListB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_roles_proto_rawDescOnce sync.Once
@@ -341,32 +389,36 @@ func file_api_tidemarkpb_roles_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_roles_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tidemarkpb_roles_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_tidemarkpb_roles_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_tidemarkpb_roles_proto_goTypes = []any{
 	(ChangeRoleRequest_Action)(0), // 0: tidemark.v1.ChangeRoleRequest.Action
 	(*Role)(nil),                  // 1: tidemark.v1.Role
 	(*RoleList)(nil),              // 2: tidemark.v1.RoleList
 	(*ListRolesRequest)(nil),      // 3: tidemark.v1.ListRolesRequest
-	(*ChangeRoleRequest)(nil),     // 4: tidemark.v1.ChangeRoleRequest
-	(*Span)(nil),                  // 5: tidemark.v1.Span
+	(*WaitForRolesRequest)(nil),   // 4: tidemark.v1.WaitForRolesRequest
+	(*ChangeRoleRequest)(nil),     // 5: tidemark.v1.ChangeRoleRequest
+	(*Span)(nil),                  // 6: tidemark.v1.Span
 }
 var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
-	5, // 0: tidemark.v1.Role.read_spans:type_name -> tidemark.v1.Span
-	5, // 1: tidemark.v1.Role.write_spans:type_name -> tidemark.v1.Span
-	5, // 2: tidemark.v1.Role.range_delete_spans:type_name -> tidemark.v1.Span
-	5, // 3: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
-	1, // 4: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
-	0, // 5: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
-	1, // 6: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	3, // 7: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	4, // 8: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	2, // 9: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2, // 10: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	9, // [9:11] is the sub-list for method output_type
-	7, // [7:9] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: tidemark.v1.Role.read_spans:type_name -> tidemark.v1.Span
+	6,  // 1: tidemark.v1.Role.write_spans:type_name -> tidemark.v1.Span
+	6,  // 2: tidemark.v1.Role.range_delete_spans:type_name -> tidemark.v1.Span
+	6,  // 3: tidemark.v1.Role.allow_large_spans:type_name -> tidemark.v1.Span
+	6,  // 4: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
+	1,  // 5: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
+	0,  // 6: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
+	1,  // 7: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
+	3,  // 8: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	5,  // 9: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	4,  // 10: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
+	2,  // 11: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2,  // 12: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	2,  // 13: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }
@@ -381,7 +433,7 @@ func file_api_tidemarkpb_roles_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_roles_proto_rawDesc), len(file_api_tidemarkpb_roles_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Roles_ListRoles_FullMethodName  = "/tidemark.v1.Roles/ListRoles"
-	Roles_ChangeRole_FullMethodName = "/tidemark.v1.Roles/ChangeRole"
+	Roles_ListRoles_FullMethodName    = "/tidemark.v1.Roles/ListRoles"
+	Roles_ChangeRole_FullMethodName   = "/tidemark.v1.Roles/ChangeRole"
+	Roles_WaitForRoles_FullMethodName = "/tidemark.v1.Roles/WaitForRoles"
 )
 
 // RolesClient is the client API for Roles service.
@@ -32,8 +33,11 @@ const (
 type RolesClient interface {
 	// ListRoles returns the roles that the answering node enforces.
 	ListRoles(ctx context.Context, in *ListRolesRequest, opts ...grpc.CallOption) (*RoleList, error)
-	// ChangeRole returns once the change is durable. Other nodes enforce it about a second later.
+	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(ctx context.Context, in *ChangeRoleRequest, opts ...grpc.CallOption) (*RoleList, error)
+	// WaitForRoles returns once every node enforces the current roles, and has answered the requests
+	// that it admitted under earlier ones. Otherwise it fails with UNAVAILABLE, and names the nodes.
+	WaitForRoles(ctx context.Context, in *WaitForRolesRequest, opts ...grpc.CallOption) (*RoleList, error)
 }
 
 type rolesClient struct {
@@ -64,6 +68,16 @@ func (c *rolesClient) ChangeRole(ctx context.Context, in *ChangeRoleRequest, opt
 	return out, nil
 }
 
+func (c *rolesClient) WaitForRoles(ctx context.Context, in *WaitForRolesRequest, opts ...grpc.CallOption) (*RoleList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RoleList)
+	err := c.cc.Invoke(ctx, Roles_WaitForRoles_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RolesServer is the server API for Roles service.
 // All implementations must embed UnimplementedRolesServer
 // for forward compatibility.
@@ -73,8 +87,11 @@ func (c *rolesClient) ChangeRole(ctx context.Context, in *ChangeRoleRequest, opt
 type RolesServer interface {
 	// ListRoles returns the roles that the answering node enforces.
 	ListRoles(context.Context, *ListRolesRequest) (*RoleList, error)
-	// ChangeRole returns once the change is durable. Other nodes enforce it about a second later.
+	// ChangeRole stores a change. A removal then continues as WaitForRoles, and stays stored if that fails.
 	ChangeRole(context.Context, *ChangeRoleRequest) (*RoleList, error)
+	// WaitForRoles returns once every node enforces the current roles, and has answered the requests
+	// that it admitted under earlier ones. Otherwise it fails with UNAVAILABLE, and names the nodes.
+	WaitForRoles(context.Context, *WaitForRolesRequest) (*RoleList, error)
 	mustEmbedUnimplementedRolesServer()
 }
 
@@ -90,6 +107,9 @@ func (UnimplementedRolesServer) ListRoles(context.Context, *ListRolesRequest) (*
 }
 func (UnimplementedRolesServer) ChangeRole(context.Context, *ChangeRoleRequest) (*RoleList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRole not implemented")
+}
+func (UnimplementedRolesServer) WaitForRoles(context.Context, *WaitForRolesRequest) (*RoleList, error) {
+	return nil, status.Error(codes.Unimplemented, "method WaitForRoles not implemented")
 }
 func (UnimplementedRolesServer) mustEmbedUnimplementedRolesServer() {}
 func (UnimplementedRolesServer) testEmbeddedByValue()               {}
@@ -148,6 +168,24 @@ func _Roles_ChangeRole_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Roles_WaitForRoles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WaitForRolesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RolesServer).WaitForRoles(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Roles_WaitForRoles_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RolesServer).WaitForRoles(ctx, req.(*WaitForRolesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Roles_ServiceDesc is the grpc.ServiceDesc for Roles service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +200,10 @@ var Roles_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeRole",
 			Handler:    _Roles_ChangeRole_Handler,
+		},
+		{
+			MethodName: "WaitForRoles",
+			Handler:    _Roles_WaitForRoles_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1789,11 +1789,13 @@ type ServiceRequest struct {
 	SetNodeState       *tidemarkpb.SetNodeStateRequest `protobuf:"bytes,5,opt,name=set_node_state,json=setNodeState,proto3" json:"set_node_state,omitempty"`
 	FinalizeVersion    uint32                          `protobuf:"varint,6,opt,name=finalize_version,json=finalizeVersion,proto3" json:"finalize_version,omitempty"`
 	// The keys are sorted and distinct.
-	PreSplit           *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
-	MoveReplica        *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
-	ListSummaries      bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
-	ListUsages         bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
-	GetErasureEvidence bool                           `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
+	PreSplit      *tidemarkpb.PreSplitRequest    `protobuf:"bytes,7,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
+	MoveReplica   *tidemarkpb.MoveReplicaRequest `protobuf:"bytes,8,opt,name=move_replica,json=moveReplica,proto3" json:"move_replica,omitempty"`
+	ListSummaries bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
+	ListUsages    bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
+	// The name of a setting to read linearizably.
+	ReadSetting        string `protobuf:"bytes,20,opt,name=read_setting,json=readSetting,proto3" json:"read_setting,omitempty"`
+	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1898,6 +1900,13 @@ func (x *ServiceRequest) GetListUsages() bool {
 	return false
 }
 
+func (x *ServiceRequest) GetReadSetting() string {
+	if x != nil {
+		return x.ReadSetting
+	}
+	return ""
+}
+
 func (x *ServiceRequest) GetGetErasureEvidence() bool {
 	if x != nil {
 		return x.GetErasureEvidence
@@ -1915,8 +1924,10 @@ type ServiceResponse struct {
 	FirstShardId uint64                       `protobuf:"varint,5,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
 	PreSplit     *tidemarkpb.PreSplitResponse `protobuf:"bytes,6,opt,name=pre_split,json=preSplit,proto3" json:"pre_split,omitempty"`
 	// The nodes that reported recently.
-	Summaries       []*NodeSummary   `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
-	Usages          []*ShardUsage    `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
+	Summaries []*NodeSummary `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
+	Usages    []*ShardUsage  `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
+	// Unset if the setting was never written.
+	Setting         *Record          `protobuf:"bytes,20,opt,name=setting,proto3" json:"setting,omitempty"`
 	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2004,6 +2015,13 @@ func (x *ServiceResponse) GetSummaries() []*NodeSummary {
 func (x *ServiceResponse) GetUsages() []*ShardUsage {
 	if x != nil {
 		return x.Usages
+	}
+	return nil
+}
+
+func (x *ServiceResponse) GetSetting() *Record {
+	if x != nil {
+		return x.Setting
 	}
 	return nil
 }
@@ -2437,7 +2455,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xef\x04\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x92\x05\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -2451,8 +2469,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0elist_summaries\x18\t \x01(\bR\rlistSummaries\x12\x1f\n" +
 	"\vlist_usages\x18\n" +
 	" \x01(\bR\n" +
-	"listUsages\x120\n" +
-	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xf0\x03\n" +
+	"listUsages\x12!\n" +
+	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x120\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xa9\x04\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2461,7 +2480,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0efirst_shard_id\x18\x05 \x01(\x04R\ffirstShardId\x12:\n" +
 	"\tpre_split\x18\x06 \x01(\v2\x1d.tidemark.v1.PreSplitResponseR\bpreSplit\x12@\n" +
 	"\tsummaries\x18\a \x03(\v2\".tidemark.directory.v1.NodeSummaryR\tsummaries\x129\n" +
-	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x12Q\n" +
+	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x127\n" +
+	"\asetting\x18\x14 \x01(\v2\x1d.tidemark.directory.v1.RecordR\asetting\x12Q\n" +
 	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\"\xcd\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
@@ -2592,19 +2612,20 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	40, // 42: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
 	14, // 43: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
 	15, // 44: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	19, // 45: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	21, // 46: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	15, // 47: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	27, // 48: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	28, // 49: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	41, // 50: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	39, // 51: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	14, // 52: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	8,  // 45: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	19, // 46: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	21, // 47: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	15, // 48: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	27, // 49: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	28, // 50: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	41, // 51: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	39, // 52: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	14, // 53: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
