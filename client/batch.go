@@ -52,6 +52,16 @@ func (batch *Batch) RequireAbsent(key []byte) {
 	batch.setPrecondition(&pb.Precondition{Key: key, IfAbsent: true})
 }
 
+// RequireNotPurged applies the batch only if no range delete that committed after committedAfter,
+// and within the history, covers a version of key with the given timestamp. It may follow
+// RequireAbsent or RequireTimestamp of the same key.
+func (batch *Batch) RequireNotPurged(key []byte, version, committedAfter Timestamp) {
+	if existing := batch.precondition; existing == nil || existing.IfNotPurged != nil || !slices.Equal(existing.Key, key) {
+		batch.setPrecondition(&pb.Precondition{Key: key})
+	}
+	batch.precondition.IfNotPurged = &pb.PurgeMatch{VersionTimestamp: uint64(version), CommittedAfter: uint64(committedAfter)}
+}
+
 // SetPurgeName names the range deletes. A later write with the same name returns the first result
 // for as long as its receipt is kept.
 func (batch *Batch) SetPurgeName(name string) { batch.getPurge().Name = name }

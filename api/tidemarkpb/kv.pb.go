@@ -366,14 +366,17 @@ func (x *Mutation) GetDelete() bool {
 	return false
 }
 
-// Precondition is evaluated on one key at the write's commit timestamp. Set one of its conditions.
+// Precondition is evaluated on one key at the write's commit timestamp. Set if_timestamp,
+// if_absent or if_not_purged; the last may accompany either of the others.
 type Precondition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// The key's visible version must have this timestamp.
 	IfTimestamp uint64 `protobuf:"fixed64,2,opt,name=if_timestamp,json=ifTimestamp,proto3" json:"if_timestamp,omitempty"`
 	// The key must have no visible version.
-	IfAbsent      bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfAbsent bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// No range delete may match.
+	IfNotPurged   *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,68 @@ func (x *Precondition) GetIfAbsent() bool {
 	return false
 }
 
+func (x *Precondition) GetIfNotPurged() *PurgeMatch {
+	if x != nil {
+		return x.IfNotPurged
+	}
+	return nil
+}
+
+// PurgeMatch selects range deletes whose span has the key. Those at or below the GC threshold never match.
+type PurgeMatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cutoff is at or above this timestamp.
+	VersionTimestamp uint64 `protobuf:"fixed64,1,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
+	// The commit timestamp is above this one.
+	CommittedAfter uint64 `protobuf:"fixed64,2,opt,name=committed_after,json=committedAfter,proto3" json:"committed_after,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PurgeMatch) Reset() {
+	*x = PurgeMatch{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeMatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeMatch) ProtoMessage() {}
+
+func (x *PurgeMatch) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeMatch.ProtoReflect.Descriptor instead.
+func (*PurgeMatch) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PurgeMatch) GetVersionTimestamp() uint64 {
+	if x != nil {
+		return x.VersionTimestamp
+	}
+	return 0
+}
+
+func (x *PurgeMatch) GetCommittedAfter() uint64 {
+	if x != nil {
+		return x.CommittedAfter
+	}
+	return 0
+}
+
 type WriteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If unset, the server chooses one, and a repeated call is a new write.
@@ -452,7 +517,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +529,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +542,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WriteRequest) GetId() *RequestId {
@@ -559,7 +624,7 @@ type PurgeOptions struct {
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +636,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +649,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PurgeOptions) GetName() string {
@@ -644,7 +709,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +721,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +734,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
@@ -712,7 +777,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +789,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +802,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetKey() []byte {
@@ -774,7 +839,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +851,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +864,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -834,7 +899,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +911,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +924,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -892,7 +957,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +969,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +982,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -967,7 +1032,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1044,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1057,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1030,7 +1095,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1107,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1120,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1097,7 +1162,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1174,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1187,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1148,7 +1213,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1225,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1238,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1201,7 +1266,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1278,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1291,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1286,7 +1351,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1363,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1376,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1365,7 +1430,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1442,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1455,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1412,7 +1477,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1489,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1502,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1468,7 +1533,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1545,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1558,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1537,7 +1602,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1614,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1627,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -1603,7 +1668,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1680,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1693,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -1686,7 +1751,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1763,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1776,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -1745,7 +1810,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1822,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1835,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -1797,7 +1862,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1874,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1887,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -1847,7 +1912,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1924,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1937,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -1927,11 +1992,16 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"`\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\x9d\x01\n" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
-	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\"\x8e\x03\n" +
+	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\x12;\n" +
+	"\rif_not_purged\x18\x04 \x01(\v2\x17.tidemark.v1.PurgeMatchR\vifNotPurged\"b\n" +
+	"\n" +
+	"PurgeMatch\x12+\n" +
+	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
+	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\"\x8e\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -2085,7 +2155,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -2093,77 +2163,79 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*RequestId)(nil),            // 3: tidemark.v1.RequestId
 	(*Mutation)(nil),             // 4: tidemark.v1.Mutation
 	(*Precondition)(nil),         // 5: tidemark.v1.Precondition
-	(*WriteRequest)(nil),         // 6: tidemark.v1.WriteRequest
-	(*PurgeOptions)(nil),         // 7: tidemark.v1.PurgeOptions
-	(*WriteResponse)(nil),        // 8: tidemark.v1.WriteResponse
-	(*Row)(nil),                  // 9: tidemark.v1.Row
-	(*GetRequest)(nil),           // 10: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 11: tidemark.v1.GetResponse
-	(*ScanRequest)(nil),          // 12: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 13: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 14: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 15: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 16: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 17: tidemark.v1.Request
-	(*Response)(nil),             // 18: tidemark.v1.Response
-	(*RequestBatch)(nil),         // 19: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 20: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 21: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 22: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 23: tidemark.v1.ShardDescriptor
-	(*Route)(nil),                // 24: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 25: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 26: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 27: tidemark.v1.GetRoutesResponse
+	(*PurgeMatch)(nil),           // 6: tidemark.v1.PurgeMatch
+	(*WriteRequest)(nil),         // 7: tidemark.v1.WriteRequest
+	(*PurgeOptions)(nil),         // 8: tidemark.v1.PurgeOptions
+	(*WriteResponse)(nil),        // 9: tidemark.v1.WriteResponse
+	(*Row)(nil),                  // 10: tidemark.v1.Row
+	(*GetRequest)(nil),           // 11: tidemark.v1.GetRequest
+	(*GetResponse)(nil),          // 12: tidemark.v1.GetResponse
+	(*ScanRequest)(nil),          // 13: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 14: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 15: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 16: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 17: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 18: tidemark.v1.Request
+	(*Response)(nil),             // 19: tidemark.v1.Response
+	(*RequestBatch)(nil),         // 20: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 21: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 22: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 23: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 24: tidemark.v1.ShardDescriptor
+	(*Route)(nil),                // 25: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 26: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 27: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 28: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
-	3,  // 0: tidemark.v1.WriteRequest.id:type_name -> tidemark.v1.RequestId
-	4,  // 1: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
-	2,  // 2: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
-	5,  // 3: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
-	7,  // 4: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	9,  // 5: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	2,  // 6: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	9,  // 7: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 8: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 9: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 10: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	6,  // 11: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	10, // 12: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	12, // 13: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	15, // 14: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	21, // 15: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	8,  // 16: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	11, // 17: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	14, // 18: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	16, // 19: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	17, // 20: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	18, // 21: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 22: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	24, // 23: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 24: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	22, // 25: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	23, // 26: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 27: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	24, // 28: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	25, // 29: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	6,  // 30: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	10, // 31: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	12, // 32: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	15, // 33: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	19, // 34: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	26, // 35: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	8,  // 36: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	11, // 37: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	13, // 38: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	16, // 39: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	20, // 40: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	27, // 41: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	36, // [36:42] is the sub-list for method output_type
-	30, // [30:36] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
+	3,  // 1: tidemark.v1.WriteRequest.id:type_name -> tidemark.v1.RequestId
+	4,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
+	2,  // 3: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
+	5,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
+	8,  // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	10, // 6: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	2,  // 7: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	10, // 8: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 9: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 10: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 11: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	7,  // 12: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	11, // 13: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	13, // 14: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	16, // 15: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	22, // 16: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	9,  // 17: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	12, // 18: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	15, // 19: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	17, // 20: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	18, // 21: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	19, // 22: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 23: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	25, // 24: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 25: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	23, // 26: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	24, // 27: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 28: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	25, // 29: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	26, // 30: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	7,  // 31: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	11, // 32: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	13, // 33: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	16, // 34: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	20, // 35: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	27, // 36: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	9,  // 37: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	12, // 38: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	14, // 39: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	17, // 40: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	21, // 41: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	28, // 42: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	37, // [37:43] is the sub-list for method output_type
+	31, // [31:37] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2177,7 +2249,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -222,7 +222,7 @@ func (precondition *Precondition) validate() *Error {
 	if precondition == nil {
 		return nil
 	}
-	if precondition.IfAbsent == (precondition.IfTimestamp != 0) {
+	if precondition.IfAbsent == (precondition.IfTimestamp != 0) && (precondition.IfAbsent || precondition.IfNotPurged == nil) {
 		return newInvalidError("precondition has if_absent %t and if_timestamp %d, expected exactly one of them",
 			precondition.IfAbsent, precondition.IfTimestamp)
 	}

@@ -172,6 +172,12 @@ func (script *script) parseWrite(line scriptLine) *pb.WriteRequest {
 	if key, version, isSet := strings.Cut(line.options["if"], "@"); isSet {
 		request.Precondition = &pb.Precondition{Key: []byte(key), IfAbsent: version == "absent", IfTimestamp: script.parseNumber(strings.TrimPrefix(version, "absent"))}
 	}
+	if parts := strings.Split(line.options["not-purged"], "@"); len(parts) == 3 {
+		request.Precondition = cmp.Or(request.Precondition, &pb.Precondition{Key: []byte(parts[0])})
+		request.Precondition.IfNotPurged = &pb.PurgeMatch{
+			VersionTimestamp: script.parseNumber(parts[1]), CommittedAfter: script.parseNumber(parts[2]),
+		}
+	}
 	for _, word := range line.words {
 		if word[0] == '[' {
 			request.RangeDeletes = append(request.RangeDeletes, pb.NewSpan(parseSpan(word)))

@@ -123,7 +123,13 @@ func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Ti
 	if !isFound {
 		version = 0
 	}
-	if precondition.IfAbsent && !isFound || !precondition.IfAbsent && isFound && uint64(version) == precondition.IfTimestamp {
+	isMet := !(precondition.IfAbsent && isFound) && (precondition.IfTimestamp == 0 || precondition.IfTimestamp == uint64(version))
+	if match := precondition.IfNotPurged; isMet && match != nil {
+		// Replicas drop the tombstones at or below the GC threshold at different times.
+		committedAfter := max(hlc.Timestamp(match.CommittedAfter), machine.state.GCThreshold)
+		isMet = !view.IsCoveredAfter(precondition.Key, hlc.Timestamp(match.VersionTimestamp), committedAfter)
+	}
+	if isMet {
 		return success, nil
 	}
 	return storedResult{code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, timestamp: version}, nil
