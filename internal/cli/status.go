@@ -180,7 +180,9 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 		app.printProgress("No shard waits for recovery, so nothing was changed.")
 	} else {
 		var missingNodeIDs, dataLossNodeIDs []uint32
+		request := &pb.RecoverRequest{}
 		for _, shard := range waitingShards {
+			request.Permits = append(request.Permits, shard.RecoveryPermit)
 			missingNodeIDs = append(missingNodeIDs, shard.MissingNodeIds...)
 			dataLossNodeIDs = append(dataLossNodeIDs, shard.DataLossNodeIds...)
 		}
@@ -195,8 +197,12 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 				return err
 			}
 		}
-		if cluster, err = app.runRecovery(ctx, admin); err != nil {
+		if cluster, err = app.runRecovery(ctx, admin, request); err != nil {
 			return err
+		}
+		if count := len(listWaitingShards(cluster)); count > 0 {
+			app.printProgress("Still waiting: %s. The permit covers only the replicas as they were shown; run 'tidemark recover' again.",
+				formatCount(count, "shard"))
 		}
 	}
 	if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
@@ -208,11 +214,11 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 	return nil
 }
 
-// runRecovery permits recovery elections, and waits up to --timeout for the shards that need one.
-func (app *app) runRecovery(ctx context.Context, admin pb.AdminClient) (*pb.ClusterStatus, error) {
+// runRecovery sends the permits, and waits up to --timeout until no shard needs recovery.
+func (app *app) runRecovery(ctx context.Context, admin pb.AdminClient, request *pb.RecoverRequest) (*pb.ClusterStatus, error) {
 	requestContext, cancel := app.newRequestContext(ctx)
 	defer cancel()
-	if _, err := admin.Recover(requestContext, &pb.RecoverRequest{}); err != nil {
+	if _, err := admin.Recover(requestContext, request); err != nil {
 		return nil, err
 	}
 	for {

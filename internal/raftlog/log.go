@@ -85,7 +85,9 @@ type Log struct {
 	stats                  Stats
 
 	groupsByKey map[GroupKey]*Group
-	groups      []*Group // In order of creation.
+	// replayedRemovals has the keys of the removal records that Open read.
+	replayedRemovals []GroupKey
+	groups           []*Group // In order of creation.
 
 	// segments are consecutive, oldest first, and never empty after Open. The last receives appends.
 	segments []*segment

@@ -63,10 +63,12 @@ func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
 	segment := log.getOrAddSegment(segmentNumber)
 	group := log.getOrCreateGroup(record.Key)
 	group.applyRecordHeader(record)
-	if !record.IsRemoval {
-		for _, entry := range record.Entries {
-			group.addSlot(segment, entry)
-		}
+	if record.IsRemoval {
+		log.replayedRemovals = append(log.replayedRemovals, record.Key)
+		return
+	}
+	for _, entry := range record.Entries {
+		group.addSlot(segment, entry)
 	}
 }
 
@@ -163,3 +165,7 @@ func (log *Log) adoptSegment(recovered SegmentSummary, isLast bool) error {
 	}
 	return writeDurably(segment.file, lastBatch, recovered.lastBatchOffset)
 }
+
+// WasRemoved reports whether the log held a removal of this group's key when it was opened. Segments retire in
+// order, so the removal of a split's child outlasts the split's entry.
+func (group *Group) WasRemoved() bool { return slices.Contains(group.log.replayedRemovals, group.key) }

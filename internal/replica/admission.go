@@ -125,7 +125,7 @@ func (replica *Replica) checkLeader() *pb.Error {
 		replica.QueryLeader()
 		return replica.newNotLeaderError()
 	}
-	if !replica.verification.isVerified {
+	if !replica.rejoin.IsCurrent() {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
 	// One timestamp from a clock that is hours ahead would end the history and expire every request.

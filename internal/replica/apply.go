@@ -57,7 +57,7 @@ func (replica *Replica) queueEntries(entries []*raftpb.Entry) {
 
 // requestApplyIfUrgent applies the queue now if something waits for it, and otherwise at the next tick.
 func (replica *Replica) requestApplyIfUrgent() {
-	if replica.leadership != nil || replica.leaderID == 0 || !replica.verification.isVerified || len(replica.reads.waiting) > 0 ||
+	if replica.leadership != nil || replica.leaderID == 0 || !replica.rejoin.IsCurrent() || len(replica.reads.waiting) > 0 ||
 		len(replica.descriptorChangeIndexes) > 0 || replica.apply.newBytes >= followerBatchBytes {
 		replica.requestApply()
 	} else if len(replica.apply.queue) > 0 {
@@ -180,7 +180,9 @@ func (replica *Replica) finishApply(job *applyJob) {
 	if hasNewDescriptor {
 		host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
 	}
-	replica.checkVerification()
+	if !replica.rejoin.IsCurrent() {
+		replica.advanceRejoin()
+	}
 	replica.reportLeaderState()
 	for index, results := range job.outcome.Results {
 		replica.deliverResults(job.entries[index], results)

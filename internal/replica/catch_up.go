@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 // An election can depend on state that only a leader would send. A voter has no replica, because a
@@ -38,7 +40,9 @@ func (replica *Replica) handleApplied(message *Message) {
 	generation := replica.state.Descriptor.Generation
 	term, _ := replica.group.Term(message.Index)
 	switch {
-	case replica.HasLeader() || message.Nonce == generation:
+	case message.Nonce == generation:
+	case replica.HasLeader():
+		replica.QueryLeader() // The sender has none, so this replica's may have stopped leading.
 	case message.Nonce < generation && message.hasFlag(flagNeedsSnapshot):
 		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
 	case message.Nonce < generation:
@@ -56,4 +60,18 @@ func (replica *Replica) handleApplied(message *Message) {
 func (replica *Replica) commitMatchingLog(index uint64) {
 	replica.host.stats.PeerCommits++
 	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(replica.hardState.Term), Commit: new(index)})
+}
+
+// handleErased ends the joint configuration early if its outgoing voter no longer exists. That
+// proves the end to be committed, even if no other replica remembers the commit.
+func (replica *Replica) handleErased(message *Message) {
+	peer := replica.state.Descriptor.FindReplica(message.From.GetNode())
+	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
+		replica.host.stats.EarlyConfigurations++
+		replica.earlyDescriptor = &pb.ShardDescriptor{Replicas: listReplicasAfterJoint(replica.state.Descriptor)}
+		replica.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+	}
+	if message.From == replica.leaderID {
+		replica.forgetLeader()
+	}
 }

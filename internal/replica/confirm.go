@@ -81,7 +81,7 @@ func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
 // handleConfirm answers only if this replica has voted in no later term, and cannot have forgotten
 // such a vote.
 func (replica *Replica) handleConfirm(message *Message) {
-	if replica.verification.isVerified && replica.hardState.Term <= message.Term {
+	if replica.rejoin.IsCurrent() && replica.hardState.Term <= message.Term {
 		replica.sendMessage(message.From, &Message{Kind: KindConfirmReply, Term: message.Term, Nonce: message.Nonce})
 	}
 }

@@ -174,7 +174,7 @@ func (replica *Replica) cancelCampaign() {
 
 func (replica *Replica) scheduleCampaign(delay time.Duration) {
 	replica.cancelCampaign()
-	if replica.verification.isVerified {
+	if replica.rejoin.IsCurrent() {
 		replica.election.timer = replica.host.Loop.Schedule(delay, replica.startCampaign)
 	}
 }
@@ -183,7 +183,7 @@ func (replica *Replica) startCampaign() {
 	replica.election.timer = nil
 	replica.processReady()
 	hasLiveLeader := replica.leadership != nil || (replica.leaderID != 0 && replica.host.Liveness.IsLive(replica.leaderID.GetNode()))
-	if replica.isClosed || hasLiveLeader || !replica.verification.isVerified {
+	if replica.isClosed || hasLiveLeader || !replica.rejoin.IsCurrent() {
 		return
 	}
 	isEligible := replica.host.Liveness.CanLead(replica.host.Node) || replica.election.attemptCount >= ineligibleAttemptCount ||
@@ -213,7 +213,7 @@ func (replica *Replica) forgetLeader() {
 	// answered now, as if the network had delayed it. Answering two would split the vote.
 	request := replica.getEarlyPreVote()
 	replica.election.earlyPreVote = nil
-	if request != nil && !replica.isClosed && replica.verification.isVerified {
+	if request != nil && !replica.isClosed && replica.rejoin.IsCurrent() {
 		replica.stepRaft(request)
 	}
 }

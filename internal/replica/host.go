@@ -1,5 +1,5 @@
 // Package replica runs one shard's state machine under Raft: proposals, applies, reads, elections,
-// membership changes and the verification of a restarted replica.
+// membership changes and the rejoin of a restarted replica.
 //
 // Everything here belongs to the node's event loop unless its comment says otherwise. Raft's own
 // timers are not used: elections follow the node's failure detector, and an idle replica does no work.
@@ -73,7 +73,9 @@ type HostOptions struct {
 	MaxProposalBytes int
 	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
 	MaxLogBytes int64
-	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero means forever.
+	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero, the default, means forever.
+	// Setting it spares the operator's permit after a power loss, but loses writes if a remaining voter has an old
+	// disk, so it suits only clusters whose disks are never restored. See journal/rejoin.md.
 	RecoveryTimeout time.Duration
 }
 
@@ -111,7 +113,6 @@ type Host struct {
 	runningReadCount atomic.Int64
 	isApplyPaused    bool
 	isDiskFull       bool
-	recoveryDeadline time.Duration
 
 	// Method values, bound once to avoid an allocation in each cycle.
 	processChangedFunc, submitAppliesFunc, submitReadsFunc func()
@@ -159,12 +160,6 @@ func NewHost(options HostOptions) *Host {
 
 // GetStats returns the counters of all replicas.
 func (host *Host) GetStats() Stats { return host.stats }
-
-// AllowRecovery lets recovery elections proceed without the voters that are unreachable or have
-// lost data, for the given duration.
-func (host *Host) AllowRecovery(duration time.Duration) {
-	host.recoveryDeadline = host.Loop.GetMonotonicTime() + duration
-}
 
 // SetApplyPaused stops or resumes applying entries, which bounds the write buffers.
 func (host *Host) SetApplyPaused(isPaused bool) {

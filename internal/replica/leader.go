@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -81,7 +82,6 @@ type follower struct {
 	isNeighbor     bool
 	sample         latencySample
 	held           heldAppend
-	marker         marker
 }
 
 func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
@@ -100,8 +100,8 @@ func (replica *Replica) startLeading() {
 	replica.logger.Debug("became leader", "term", replica.hardState.Term)
 	replica.leadership = &leadership{term: replica.hardState.Term, isUrgent: true, commitTime: replica.host.Loop.GetMonotonicTime()}
 	replica.updateFollowers()
-	replica.admitRecoveryVoters(0)
 	replica.markChanged()
+	replica.stepRejoin(rejoin.LeadershipStarted{})
 }
 
 // stopLeading fails the requests that depend on the leadership, if there is one.
@@ -111,6 +111,7 @@ func (replica *Replica) stopLeading() {
 		return
 	}
 	replica.leadership = nil
+	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
 	if leadership.transferTarget != 0 {
 		replica.election.successor, replica.election.successorTerm = leadership.transferTarget, leadership.term+1
 	}
@@ -257,6 +258,10 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	if leadership.transferTarget != 0 && replica.raft.BasicStatus().LeadTransferee == raft.None {
 		leadership.transferTarget = 0
 		replica.markChanged()
+	}
+	if target := leadership.findFollower(leadership.transferTarget); target != nil && target.matchIndex == lastIndex {
+		// A target drops the request while it may not lead, and Raft sends it only once.
+		replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(target.id)), Term: new(leadership.term)})
 	}
 	replica.tickRaft(now)
 	if commitIndex < lastIndex {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
 // MessageKind selects the meaning of a Message's fields.
@@ -28,20 +29,18 @@ const (
 	KindLeaderQuery
 	// KindNotLeader says that the sender does not lead in Term.
 	KindNotLeader
-	// KindProbe comes from an unverified replica, and asks for a KindProbeReply with its Nonce.
-	// Timestamp is that of the sender's last rejoin.
+	// KindProbe is a rejoin.Probe. Index is that of the sender's admission, and Timestamp that of its last Rejoin.
 	KindProbe
-	// KindProbeReply has the sender's Term, and the Index and LogTerm of its last entry. Timestamp
-	// is that of its last rejoin, and Payload a shardpb.Membership.
+	// KindProbeReply is a rejoin.ProbeReply, with the sender's Term, and the Index and LogTerm of its
+	// last entry. Timestamp is that of its last Rejoin, and Payload a shardpb.Membership.
 	KindProbeReply
-	// KindAdmission says that the marker for Nonce is committed at Index in Term, and that the
-	// leader believes the receiver to hold the entry at MatchIndex with LogTerm. With flagRecovery,
-	// it says that the vote with Nonce helped to win Term, whose Rejoin is at or above Timestamp.
+	// KindAdmission is a rejoin.Admission with Term and Index. The leader believes the receiver to
+	// hold the entry at MatchIndex with LogTerm.
 	KindAdmission
 	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
 	KindTermRequest
-	// KindRecoveryRequest asks the receiver to start a recovery election above Term.
-	KindRecoveryRequest
+	// KindNomination is a rejoin.Nomination. Payload is a pb.RecoveryPermit with the participants.
+	KindNomination
 	// KindMissing says that the sender's node has no usable replica with the ID in From.
 	KindMissing
 	// KindRemoved says that a committed descriptor no longer has the receiver. Payload is a
@@ -61,18 +60,15 @@ const (
 type messageFlags uint16
 
 const (
-	flagVerified      messageFlags = 1 << iota // The sender is verified.
+	flagVerified      messageFlags = 1 << iota // The sender is Current.
 	flagIntact                                 // The sender has lost no state.
 	flagLeader                                 // The sender leads.
-	flagRecovery                               // The vote request belongs to a recovery election.
-	flagForced                                 // The recovery may proceed without some voters.
-	flagNeedsMarker                            // The probe also asks the leader for a marker.
+	flagIncarnations                           // The header has the two incarnations.
 	flagDiskFull                               // The sender's disk has no space for puts.
 	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
 	flagReject                                 // Encodes Raft.Reject.
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
-	flagDataLoss                               // The sender knows that it has lost data, and has not been verified since.
-	flagAcceptsLoss                            // An operator lets the recovery count voters that have lost data.
+	flagDataLoss                               // The sender knows that it has lost data, and has not been Current since.
 	flagLagging                                // The sender applies entries at least LagThreshold after their commit.
 )
 
@@ -82,6 +78,8 @@ type Message struct {
 	flags    messageFlags
 	Shard    identity.ShardID
 	From, To identity.ReplicaID
+	// The incarnations are set on votes, vote requests and the messages of package rejoin.
+	senderIncarnation, receiverIncarnation rejoin.Incarnation
 
 	Term, Index, LogTerm, MatchIndex, Nonce uint64
 	Timestamp                               hlc.Timestamp
@@ -103,8 +101,14 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if raftMessage.GetReject() {
 		flags |= flagReject
 	}
+	if message.senderIncarnation|message.receiverIncarnation != 0 {
+		flags |= flagIncarnations
+	}
 	header := append(encoder.header[:0], byte(message.Kind))
 	header = appendNumbers(header, uint64(flags), uint64(message.Shard), uint64(message.From), uint64(message.To), message.Index)
+	if flags&flagIncarnations != 0 {
+		header = appendNumbers(header, uint64(message.senderIncarnation), uint64(message.receiverIncarnation))
+	}
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
 	if message.Kind != KindRaft {
@@ -178,6 +182,10 @@ func DecodeMessage(payload []byte) (Message, error) {
 	message.From = identity.ReplicaID(decoder.readNumber())
 	message.To = identity.ReplicaID(decoder.readNumber())
 	message.Index = decoder.readNumber()
+	if message.hasFlag(flagIncarnations) {
+		message.senderIncarnation = rejoin.Incarnation(decoder.readNumber())
+		message.receiverIncarnation = rejoin.Incarnation(decoder.readNumber())
+	}
 	if message.Kind == KindRaft {
 		message.Raft = decoder.readRaftMessage(&message)
 	} else {

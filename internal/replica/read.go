@@ -79,7 +79,7 @@ func (replica *Replica) startRead(read *read) {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d reads are in progress", host.Node, maxReadCount)
 	case read.timestamp == 0:
 		failure = replica.checkLeader()
-	case !replica.verification.isVerified:
+	case !replica.rejoin.IsCurrent():
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
 	switch {

@@ -23,7 +23,9 @@ func (replica *Replica) processChanges() {
 		replica.processReady()
 	}
 	if replica.leadership != nil {
-		replica.processMarkers()
+		replica.advanceRejoin()
+	}
+	if replica.leadership != nil {
 		replica.raiseUrgentIndex()
 		replica.requestTick()
 		replica.advanceMembership(replica.host.Loop.GetMonotonicTime())
@@ -51,6 +53,7 @@ func (replica *Replica) processReady() {
 			afterSync = append(afterSync, message)
 		case raftpb.MsgStorageAppend:
 			responses := replica.deliverPreVotes(message.Responses)
+			replica.labelVotes(responses)
 			if afterSync == nil {
 				afterSync = responses
 			} else {
@@ -85,7 +88,8 @@ func (replica *Replica) processReady() {
 
 // appendToLog writes entries and the hard state atomically. They are durable after the next sync.
 func (replica *Replica) appendToLog(entries []*raftpb.Entry, lowestTimestamp hlc.Timestamp) {
-	replica.hardState.IsVerified, replica.hardState.RejoinTimestamp = replica.verification.isIntact, replica.getRejoinTimestamp()
+	record := replica.getRejoinRecord()
+	replica.hardState.IsVerified, replica.hardState.RejoinTimestamp = record.IsIntact, record.RejoinTimestamp
 	replica.group.Append(entries, replica.hardState, lowestTimestamp)
 }
 
@@ -135,11 +139,12 @@ func (replica *Replica) sendRaftMessage(raftMessage *raftpb.Message) {
 		return
 	}
 	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
-	if raftMessage.GetType() == raftpb.MsgVote && replica.isRecoveryTerm(raftMessage.GetTerm()) {
-		message.flags = flagRecovery
-	} else if raftMessage.GetType() == raftpb.MsgVoteResp {
-		replica.labelRecoveryVote(raftMessage)
-	} else if replica.isLazy && raftMessage.GetType() == raftpb.MsgAppResp && !raftMessage.GetReject() {
+	switch messageType := raftMessage.GetType(); {
+	case messageType == raftpb.MsgVote && !replica.addressVoteRequest(&message):
+		return
+	case messageType == raftpb.MsgVoteResp:
+		addressVote(&message)
+	case messageType == raftpb.MsgAppResp && replica.isLazy && !raftMessage.GetReject():
 		message.flags = flagLazy
 	}
 	replica.sendMessage(identity.ReplicaID(raftMessage.GetTo()), &message)
@@ -153,12 +158,12 @@ func (replica *Replica) sendMessage(to identity.ReplicaID, message *Message) {
 }
 
 func (replica *Replica) getStatusFlags() (flags messageFlags) {
-	if replica.verification.isVerified {
+	if replica.rejoin.IsCurrent() {
 		flags |= flagVerified
 	}
-	if replica.verification.isIntact {
+	if replica.rejoin.IsIntact() {
 		flags |= flagIntact
-	} else if replica.host.Listener.HasLostData(replica) {
+	} else if replica.hasLostData() {
 		flags |= flagDataLoss
 	}
 	if replica.leadership != nil {
@@ -227,8 +232,8 @@ func (replica *Replica) HandleMessage(message *Message) {
 		replica.handleAdmission(message)
 	case KindTermRequest:
 		replica.handleTermRequest(message)
-	case KindRecoveryRequest:
-		replica.startRecoveryElection(message)
+	case KindNomination:
+		replica.handleNomination(message)
 	case KindApplied:
 		replica.handleApplied(message)
 	case KindErased:
@@ -241,7 +246,14 @@ func (replica *Replica) HandleMessage(message *Message) {
 }
 
 func (replica *Replica) handleRaftMessage(message *Message) {
-	if !replica.admitRaftMessage(message) {
+	switch messageType := message.Raft.GetType(); {
+	case messageType == raftpb.MsgVote:
+		replica.handleVoteRequest(message)
+		return
+	case messageType == raftpb.MsgVoteResp && !message.Raft.GetReject():
+		replica.handleVote(message)
+		return
+	case !replica.acceptsRaftMessage(message):
 		return
 	}
 	switch message.Raft.GetType() {
@@ -252,7 +264,7 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 		if !replica.observeLeaderMessage(message) {
 			return
 		}
-	case raftpb.MsgPreVote, raftpb.MsgVote:
+	case raftpb.MsgPreVote:
 		replica.observeCandidate(message)
 	case raftpb.MsgPreVoteResp:
 		if replica.election.hasYielded && !message.Raft.GetReject() {

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -55,13 +56,13 @@ type Replica struct {
 	earlyDescriptor *pb.ShardDescriptor
 
 	// leadership is nil unless this replica leads.
-	leadership   *leadership
-	verification Verification
-	election     electionState
-	reads        readState
-	apply        applyState
-	checkpoint   checkpointState
-	lag          lagState
+	leadership *leadership
+	rejoin     rejoinState
+	election   electionState
+	reads      readState
+	apply      applyState
+	checkpoint checkpointState
+	lag        lagState
 
 	// isLazy is set if the leader's last append was lazy.
 	isLazy bool
@@ -124,12 +125,12 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 	return replica, err
 }
 
-// Start makes the replica take part in its shard. A verified replica waits campaignDelay for a
+// Start makes the replica take part in its shard. A Current replica waits campaignDelay for a
 // leader before it campaigns.
-func (replica *Replica) Start(verification Verification, campaignDelay time.Duration) {
+func (replica *Replica) Start(incarnation rejoin.Machine, campaignDelay time.Duration) {
 	replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	replica.watchPeers(nil, replica.state.Descriptor)
-	replica.startVerification(verification)
+	replica.startRejoin(incarnation)
 	replica.scheduleCampaign(campaignDelay)
 	replica.markChanged()
 }
@@ -200,7 +201,7 @@ func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, e
 // handleTick advances the replica's timeouts. Each part requests another tick if it needs one.
 func (replica *Replica) handleTick() {
 	now := replica.host.Loop.GetMonotonicTime()
-	replica.tickVerification(now)
+	replica.tickRejoin(now)
 	replica.tickReads(now)
 	replica.tickLag(now)
 	replica.requestApply()
@@ -254,7 +255,7 @@ func (replica *Replica) GetHighestTimestamp(generation uint64) (hlc.Timestamp, *
 	case actual < generation || len(replica.descriptorChangeIndexes) > 0:
 		replica.requestTimestamp(replica.highestLogTimestamp)
 		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has an unapplied descriptor change")
-	case !replica.verification.isVerified:
+	case !replica.rejoin.IsCurrent():
 		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
 	}
 	return replica.highestLogTimestamp, nil

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
 // Status describes a replica at one moment.
@@ -15,6 +16,7 @@ type Status struct {
 	Leader                         identity.NodeID
 	Term                           uint64
 	IsLeader, IsVerified, IsIntact bool
+	Incarnation                    rejoin.Incarnation
 	// HasLostData is set from a known loss of acknowledged data until the replica is verified.
 	HasLostData bool
 	// WaitReason says why the replica does not serve. It is empty if it does.
@@ -37,9 +39,9 @@ type FollowerStatus struct {
 func (replica *Replica) GetStatus() Status {
 	status := Status{
 		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.hardState.Term,
-		IsLeader: replica.leadership != nil, IsVerified: replica.verification.isVerified, IsIntact: replica.verification.isIntact,
+		IsLeader: replica.leadership != nil, IsVerified: replica.rejoin.IsCurrent(), IsIntact: replica.rejoin.IsIntact(),
 		WaitReason: replica.getWaitReason(), LastIndex: replica.getLastIndex(), CommitIndex: replica.hardState.Commit,
-		HasLostData:  replica.getStatusFlags()&flagDataLoss != 0,
+		HasLostData: replica.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
 	if replica.isLagging() {
@@ -53,17 +55,24 @@ func (replica *Replica) GetStatus() Status {
 	return status
 }
 
-func (replica *Replica) getWaitReason() string {
-	verification := &replica.verification
-	switch {
-	case verification.isVerified && replica.leaderID == 0:
-		return "no leader is elected"
-	case verification.isVerified:
-		return ""
-	case verification.admission.minTerm != 0 || verification.recovery.hasWinner:
-		return "catching up after a restart"
+// MakeReport returns the status for the admin API, without the fields that only the store knows.
+func (status *Status) MakeReport() *pb.ReplicaStatus {
+	return &pb.ReplicaStatus{
+		Route:    &pb.Route{Shard: status.Descriptor, LeaderNodeId: uint32(status.Leader), Term: status.Term},
+		IsLeader: status.IsLeader, IsVerified: status.IsVerified, WaitReason: status.WaitReason, AppliedIndex: status.AppliedIndex,
+		LagNanoseconds: uint64(status.Lag), HasLostData: status.HasLostData, Incarnation: uint64(status.Incarnation),
 	}
-	if replica.getStatusFlags()&flagDataLoss != 0 {
+}
+
+func (replica *Replica) getWaitReason() string {
+	switch state := replica.rejoin.GetState(); {
+	case state == rejoin.Current && replica.leaderID == 0:
+		return "no leader is elected"
+	case state == rejoin.Current:
+		return ""
+	case state == rejoin.Admitted:
+		return "catching up after a restart"
+	case replica.hasLostData():
 		return "has lost data, to corruption or an old copy of its disk; waiting for a leader or for voters that have not"
 	}
 	var missingNodes []identity.NodeID

@@ -24,8 +24,6 @@ import (
 const (
 	// statusTimeout is how long a node may take to report its status before it counts as unreachable.
 	statusTimeout = 3 * time.Second
-	// recoveryPeriod is how long one Recover call permits recovery elections.
-	recoveryPeriod = 30 * time.Second
 )
 
 var (
@@ -47,9 +45,12 @@ func init() {
 				}
 			}()
 		})
-		recoverMethod.Handle(endpoint, func(from identity.NodeID, _ *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
-			server.logger.Warn("an operator permits elections without the missing voters", "through_node_id", from, "duration", recoveryPeriod)
-			server.node.Store.AllowRecovery(recoveryPeriod)
+		recoverMethod.Handle(endpoint, func(from identity.NodeID, request *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
+			server.logger.Warn("an operator permits elections without the missing voters",
+				"through_node_id", from, "shard_count", len(request.Permits))
+			for _, permit := range request.Permits {
+				server.node.Store.PermitRecovery(permit)
+			}
 			respond(&pb.RecoverResponse{})
 		})
 		digestMethod.Handle(endpoint, server.handleDigest)
@@ -70,6 +71,10 @@ func (service *adminService) GetClusterStatus(ctx context.Context, request *pb.G
 }
 
 func (service *adminService) Recover(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
+	if len(request.Permits) == 0 {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"permits is empty, expected the recovery_permit of at least one shard from GetClusterStatus")
+	}
 	replies, err := callEveryNode(ctx, service.server, recoverMethod, request)
 	response := &pb.RecoverResponse{}
 	for _, reply := range replies {
@@ -212,9 +217,8 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.isStopping.Load()}
 	status.LeadRestriction = describeRestrictions(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID))
 	for _, info := range server.node.Store.ListReplicas() {
-		replica := &pb.ReplicaStatus{Route: &pb.Route{Shard: info.Descriptor, LeaderNodeId: uint32(info.Leader), Term: info.Term},
-			IsLeader: info.IsLeader, IsVerified: info.IsVerified, WaitReason: info.WaitReason, AppliedIndex: info.AppliedIndex,
-			StoredBytes: uint64(info.Bytes), RequestCount: info.RequestCount, LagNanoseconds: uint64(info.Lag), HasLostData: info.HasLostData}
+		replica := info.MakeReport()
+		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes
 		status.LagNanoseconds = max(status.LagNanoseconds, replica.LagNanoseconds)

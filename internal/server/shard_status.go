@@ -9,6 +9,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -109,6 +110,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
 	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !reports[id.GetNode()].GetHasLostData() })
 	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
+	if shard.NeedsRecovery {
+		shard.RecoveryPermit = rejoin.MakePermit(descriptor.GetShardID(), reports)
+	}
 	if shard.IsAvailable {
 		shard.ToleratedFailureCount = countToleratedFailures(descriptor, isVerified)
 	}

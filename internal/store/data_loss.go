@@ -68,6 +68,12 @@ func (record *lossRecord) isAffected(id identity.ShardID) bool {
 	return record.hasLoss && (!record.isListed(id) || record.unsavedShards[id])
 }
 
+// isComplete reports whether the shard and every child in its recorded span have lost nothing. Only then may
+// its replica start as intact.
+func (record *lossRecord) isComplete(id identity.ShardID) bool {
+	return !record.hasLoss || !record.isAffected(id) && !record.completeShards[id].IsEmpty()
+}
+
 // inheritCompleteness lists a shard that is new on the node if it lies in the span of a listed one.
 func (record *lossRecord) inheritCompleteness(id identity.ShardID, span keyspan.Span) {
 	if record.isListed(id) || id == identity.DirectoryShardID {
@@ -124,11 +130,15 @@ func (store *Store) recordNodeLoss(cause error) error {
 func (store *Store) markShardLoss(id identity.ShardID) {
 	record, completeShards := &store.loss, map[identity.ShardID]keyspan.Span{}
 	for local := range store.listShards() {
-		if local.id != id && (!record.hasLoss || record.isListed(local.id)) {
+		switch recordedSpan, isListed := record.completeShards[local.id]; {
+		case local.id == id || record.hasLoss && !isListed:
+		case local.replica == nil || !local.replica.IsIntact():
 			completeShards[local.id] = emptySpan
-			if local.replica != nil && local.replica.GetVerification().IsIntact() {
-				completeShards[local.id] = local.span
-			}
+		case record.hasLoss && !recordedSpan.ContainsSpan(local.span):
+			// The manifest has lost a split. The wider span would hide an earlier loss of its child.
+			completeShards[local.id] = recordedSpan
+		default:
+			completeShards[local.id] = local.span
 		}
 	}
 	record.completeShards, record.hasLoss, record.isChanged = completeShards, true, true

@@ -83,7 +83,8 @@ func (cluster *testCluster) requireWaitForOperator(damaged []*testNode) {
 		}
 		cluster.startNodes()
 	}
-	cluster.nodes[0].store.AllowRecovery(time.Minute)
+	cluster.world.RunFor(time.Millisecond) // A replica has no incarnation until it starts.
+	cluster.sendPermit(cluster.makePermit(testShardID))
 	require.NotEmpty(cluster.t, cluster.get("row000"))
 
 	// The recovery ends the loss, so the next power failure needs no operator.

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -36,9 +37,9 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	return local, nil
 }
 
-func (store *Store) startReplica(local *localShard, verification replica.Verification, campaignDelay time.Duration) {
+func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, campaignDelay time.Duration) {
 	started := local.replica
-	started.Start(verification, campaignDelay)
+	started.Start(incarnation, campaignDelay)
 	listener{store}.OnRouteChanged(started)
 }
 
@@ -53,14 +54,13 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			store.fail(err)
 			return
 		}
-		if store.loss.isListed(parentShard.id) && !store.loss.isListed(local.id) {
-			store.loss.completeShards[local.id], store.loss.isChanged = emptySpan, true
-		}
-		verification, campaignDelay := parent.GetChildVerification(), time.Duration(0)
+		// The child may have existed before, if the manifest has lost this split.
+		isCoveredByLoss := !store.loss.isComplete(local.id) || local.replica.GetLogGroup().WasRemoved()
+		incarnation, campaignDelay := parent.OpenChildRejoin(isCoveredByLoss), time.Duration(0)
 		if !parent.IsLeader() {
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
-		store.startReplica(local, verification, campaignDelay)
+		store.startReplica(local, incarnation, campaignDelay)
 		if vote, isFound := store.earlyVotes[local.id]; isFound {
 			delete(store.earlyVotes, local.id)
 			store.deliverMessage(&vote)

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"time"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -233,6 +231,10 @@ func (store *Store) TransferLeader(id identity.ShardID, node identity.NodeID) *p
 	return target.TransferLeadership(node)
 }
 
-// AllowRecovery lets recovery elections proceed without the voters that are unreachable or have lost
-// data, for the given duration. Writes that only those voters hold are lost.
-func (store *Store) AllowRecovery(duration time.Duration) { store.host.AllowRecovery(duration) }
+// PermitRecovery lets the permit's shard hold one recovery election without the voters that it lists as
+// missing or as having lost data. Writes that only those voters hold are lost.
+func (store *Store) PermitRecovery(permit *pb.RecoveryPermit) {
+	if local := store.shardsByID[identity.ShardID(permit.ShardId)]; local != nil && local.replica != nil {
+		local.replica.PermitRecovery(permit)
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
-	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -144,7 +143,7 @@ func (store *Store) abortSnapshot(snapshot *incomingSnapshot) {
 }
 
 // installSnapshot replaces the shard's checkpoint and reopens its replica as a restart would,
-// except that an uninterrupted replica keeps its verification.
+// except that an uninterrupted replica keeps its incarnation.
 func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*storepb.SnapshotReply)) {
 	if reply := store.checkSnapshot(snapshot); reply != nil {
 		store.abortSnapshot(snapshot)
@@ -191,12 +190,12 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 				respond(makeRefusal("install the snapshot: %v", installErr))
 				return
 			}
-			var verification replica.Verification
+			incarnation := local.replica.OpenRejoin(true)
 			if previous != nil {
-				verification = previous.GetVerification()
+				incarnation = previous.GetRejoin()
 			}
 			store.stats.InstalledSnapshots++
-			store.startReplica(local, verification, childCampaignDelay)
+			store.startReplica(local, incarnation, childCampaignDelay)
 			respond(&storepb.SnapshotReply{IsComplete: true})
 		})
 	})
@@ -206,7 +205,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 // continues from its own checkpoint and log, as after a restart.
 func (store *Store) restoreShard(local *localShard) {
 	if local.replica != nil {
-		store.startReplica(local, local.replica.GetStartupVerification(), childCampaignDelay)
+		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), childCampaignDelay)
 	} else if local.corruption == nil {
 		store.releaseShard(local)
 	}

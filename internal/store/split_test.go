@@ -120,7 +120,7 @@ func TestReplacedSplitEntryIsNotCommitted(t *testing.T) {
 	splits := source.GetState().Splits
 	split := splits[0]
 	late.process.Post(func() {
-		target.Start(source.GetVerification(), time.Minute)
+		target.Start(source.GetRejoin(), time.Minute)
 		target.HandleMessage(&replica.Message{Kind: replica.KindRaft, From: source.GetID(), Raft: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(uint64(source.GetID())), Term: new(split.Term + 1), Index: new(split.Index - 1), LogTerm: new(split.Term),
 			Entries: []*raftpb.Entry{{Index: new(split.Index), Term: new(split.Term + 1)}},

@@ -77,10 +77,7 @@ type Store struct {
 	shardsByID map[identity.ShardID]*localShard
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
-	// hasForgottenShards is set if the log had records of a shard with no checkpoint at startup. The
-	// manifest was then rolled back, and a split may create that shard again without its votes.
-	hasForgottenShards bool
-	loss               lossRecord
+	loss       lossRecord
 	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
 	earlyVotes map[identity.ShardID]replica.Message
 
@@ -201,10 +198,10 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
-	store.hasForgottenShards = slices.ContainsFunc(store.log.FinishRecovery(), func(key raftlog.GroupKey) bool {
+	hasForgottenShards := slices.ContainsFunc(store.log.FinishRecovery(), func(key raftlog.GroupKey) bool {
 		return store.shardsByID[key.ShardID] == nil && !store.engine.IsRemoved(key.ShardID, key.ReplicaID)
 	})
-	if store.hasForgottenShards {
+	if hasForgottenShards {
 		return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
 	}
 	for local := range store.listShards() {
@@ -220,11 +217,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 
 func (store *Store) startRecoveredReplicas() {
 	for local := range store.listReplicas() {
-		verification := local.replica.GetStartupVerification()
-		if store.hasForgottenShards {
-			verification = replica.Verification{}
-		}
-		store.startReplica(local, verification, 0)
+		store.startReplica(local, local.replica.OpenRejoin(!store.loss.isComplete(local.id)), 0)
 	}
 	store.runMaintenance()
 }

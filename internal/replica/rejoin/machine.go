@@ -118,8 +118,13 @@ func Open(id identity.ReplicaID, incarnation Incarnation, record Record, isCover
 // so a later split's child is new.
 func (machine *Machine) OpenChild(view *View, incarnation Incarnation, isCoveredByLoss bool) Machine {
 	child := Open(machine.id, incarnation, machine.GetRecord(view.AppliedRejoinTimestamp), isCoveredByLoss)
-	child.isCurrent = child.record.IsIntact && machine.isCurrent && view.Generation > machine.witnessGeneration
+	child.isCurrent = child.record.IsIntact && machine.IsCurrentAfterSplit(view.Generation)
 	return child
+}
+
+// IsCurrentAfterSplit reports whether the replica is Current for the spans that it splits off at generation.
+func (machine *Machine) IsCurrentAfterSplit(generation uint64) bool {
+	return machine.isCurrent && generation > machine.witnessGeneration
 }
 
 // Step handles event, and returns the actions that the host must perform in order.

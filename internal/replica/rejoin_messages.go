@@ -1,0 +1,122 @@
+package replica
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// PermitRecovery gives the replica an operator's permit for its shard.
+func (replica *Replica) PermitRecovery(permit *pb.RecoveryPermit) {
+	replica.processReady()
+	replica.stepRejoin(rejoin.Permit{Participants: decodeParticipants(permit)})
+}
+
+func decodeParticipants(permit *pb.RecoveryPermit) (participants []rejoin.Participant) {
+	for _, listed := range permit.Replicas {
+		participants = append(participants, rejoin.Participant{
+			ID: identity.ReplicaID(listed.ReplicaId), Incarnation: rejoin.Incarnation(listed.Incarnation), IsLossAccepted: listed.HasLostData,
+		})
+	}
+	return participants
+}
+
+func encodeParticipants(participants []rejoin.Participant) []byte {
+	var permit pb.RecoveryPermit
+	for _, participant := range participants {
+		permit.Replicas = append(permit.Replicas, &pb.RecoveryReplica{
+			ReplicaId: uint64(participant.ID), Incarnation: uint64(participant.Incarnation), HasLostData: participant.IsLossAccepted,
+		})
+	}
+	payload, _ := permit.MarshalVT() // It never fails.
+	return payload
+}
+
+// sendToPeersAndLeader also reaches a leader that the descriptor lacks.
+func (replica *Replica) sendToPeersAndLeader(message Message) {
+	replica.broadcastMessage(message)
+	if leader := replica.rejoin.unlistedLeader; leader.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
+		replica.sendMessage(leader, &message)
+	}
+}
+
+// sendRejoinMessage encodes a message of the machine. Its boolean fields travel as the sender's status flags.
+func (replica *Replica) sendRejoinMessage(to identity.ReplicaID, event rejoin.Event) {
+	switch event := event.(type) {
+	case rejoin.Probe:
+		replica.sendToPeersAndLeader(Message{
+			Kind: KindProbe, senderIncarnation: event.Incarnation, Index: event.AdmissionIndex, Timestamp: event.Record.RejoinTimestamp,
+		})
+	case rejoin.ProbeReply:
+		status := event.Status
+		payload, _ := (&shardpb.Membership{Shard: status.LoggedDescriptor, Rejoins: replica.loggedRejoins}).MarshalVT() // It never fails.
+		replica.sendMessage(to, &Message{
+			Kind: KindProbeReply, senderIncarnation: status.Incarnation, receiverIncarnation: event.Receiver, Term: status.Term,
+			Index: status.LastEntry.Index, LogTerm: status.LastEntry.Term, Timestamp: status.Record.RejoinTimestamp, Payload: payload,
+		})
+	case rejoin.Admission:
+		follower := replica.leadership.findFollower(to)
+		if follower == nil {
+			return // It has left the shard since its probe.
+		}
+		// A truncated entry has term zero here. Raft then sends a snapshot whatever the follower holds.
+		matchTerm, _ := replica.group.Term(follower.matchIndex)
+		replica.sendMessage(to, &Message{
+			Kind: KindAdmission, receiverIncarnation: event.Receiver, Term: event.Term, Index: event.Index,
+			MatchIndex: follower.matchIndex, LogTerm: matchTerm,
+		})
+		replica.sendHeartbeat(to)
+	case rejoin.Nomination:
+		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: encodeParticipants(event.Participants)})
+	}
+}
+
+func (message *Message) getRejoinRecord() rejoin.Record {
+	return rejoin.Record{IsIntact: message.hasFlag(flagIntact), RejoinTimestamp: message.Timestamp}
+}
+
+func (replica *Replica) handleProbe(message *Message) {
+	if follower := replica.leadership.findFollower(message.From); follower != nil && message.Index == 0 {
+		follower.isVerified = false
+		replica.markChanged()
+	}
+	replica.stepRejoin(rejoin.Probe{
+		From: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
+		AdmissionIndex: message.Index, IsLeader: message.hasFlag(flagLeader),
+	})
+}
+
+func (replica *Replica) handleProbeReply(message *Message) {
+	var membership shardpb.Membership
+	if err := membership.UnmarshalVT(message.Payload); err != nil {
+		replica.logger.Warn("ignoring a malformed probe reply", "node", message.From.GetNode(), "error", err)
+		return
+	}
+	replica.stepRejoin(rejoin.ProbeReply{Receiver: message.receiverIncarnation, Status: rejoin.Status{
+		ID: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
+		IsCurrent: message.hasFlag(flagVerified), IsLeader: message.hasFlag(flagLeader), HasLostData: message.hasFlag(flagDataLoss),
+		Term: message.Term, LastEntry: rejoin.Position{Term: message.LogTerm, Index: message.Index},
+		LoggedDescriptor: membership.Shard, LoggedRejoins: shard.Rejoins(membership.Rejoins),
+	}})
+}
+
+func (replica *Replica) handleAdmission(message *Message) {
+	actualTerm, _ := replica.group.Term(message.MatchIndex)
+	replica.stepRejoin(rejoin.Admission{
+		From: message.From, Receiver: message.receiverIncarnation, Term: message.Term, Index: message.Index,
+		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > replica.hardState.Commit && actualTerm != message.LogTerm,
+	})
+}
+
+func (replica *Replica) handleNomination(message *Message) {
+	var participants pb.RecoveryPermit
+	if err := participants.UnmarshalVT(message.Payload); err != nil {
+		replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
+	} else if replica.canStartRecovery() {
+		replica.stepRejoin(rejoin.Nomination{
+			HighestTerm: message.Term, Participants: decodeParticipants(&participants), NextIncarnation: replica.host.drawIncarnation(),
+		})
+	}
+}
