@@ -142,9 +142,10 @@ func (directory *Directory) selectServiceNode() identity.NodeID {
 	if directory.service != nil {
 		return options.NodeID
 	}
-	nodes := directory.catalog.nodeIDs
-	if search.failureCount >= knownReplicaAttemptCount && options.Random.IntN(2) == 0 && len(nodes) > 0 {
-		return nodes[options.Random.IntN(len(nodes))]
+	if search.failureCount >= knownReplicaAttemptCount && options.Random.IntN(2) == 0 {
+		if nodes := directory.listKnownNodes(); len(nodes) > 0 {
+			return nodes[options.Random.IntN(len(nodes))]
+		}
 	}
 	if node := search.retry.SelectNode(options.DirectoryRoutes.Find(nil), options.Liveness.IsLive); node != 0 {
 		return node

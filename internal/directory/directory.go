@@ -75,6 +75,8 @@ type Directory struct {
 	hints map[identity.ShardID]*directorypb.LeaderHint
 	// seedAddresses holds the addresses of nodes that the catalog may lack.
 	seedAddresses map[identity.NodeID]string
+	// observedPeers holds other nodes that the catalog may lack, whose addresses the transport has.
+	observedPeers []identity.NodeID
 	watchers      map[string][]func(value []byte)
 	isDraining    bool
 	search        serviceSearch
@@ -128,6 +130,7 @@ func Open(options Options) (*Directory, error) {
 
 	serviceMethod.Handle(options.Endpoint, directory.handleServiceRequest)
 	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)
+	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{

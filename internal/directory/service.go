@@ -179,6 +179,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 			service.startTime = service.options.Loop.GetMonotonicTime()
 			service.options.Logger.Info("serving the directory", "node_count", len(service.catalog.nodeIDs), "shard_count", len(service.catalog.shardIDs))
 			service.runTick()
+			service.options.Loop.Schedule(service.getReportTimeout(), service.notifySilentNodes)
 		}
 	})
 }
@@ -221,6 +222,10 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		}})
 	case request.SetSetting != nil:
 		submit(func(transaction *transaction) *pb.Error { return transaction.setSetting(request.SetSetting) })
+	case request.ReadSetting != "":
+		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			return &directorypb.ServiceResponse{Setting: transaction.get(getSettingKey(request.ReadSetting))}
+		}})
 	case request.SetNodeState != nil:
 		submit(func(transaction *transaction) *pb.Error {
 			return service.setNodeState(transaction, request.SetNodeState)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 const (
@@ -34,10 +36,26 @@ type formationService struct {
 	hasNode bool
 }
 
-func (service *formationService) Probe(context.Context, *pb.ProbeRequest) (*pb.ProbeResponse, error) {
-	config, stored := &service.server.config, service.server.identity.Load()
-	return &pb.ProbeResponse{Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone,
-		JoinAddresses: config.JoinAddresses, ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID)}, nil
+func (service *formationService) Probe(_ context.Context, request *pb.ProbeRequest) (*pb.ProbeResponse, error) {
+	server := service.server
+	if request.ProtocolVersion != transport.ProtocolVersion {
+		return nil, status.Error(codes.FailedPrecondition, transport.NewVersionError(request.ProtocolVersion).Error())
+	}
+	if request.StoresToken {
+		if err := server.storeToken(); err != nil {
+			return nil, err
+		}
+	}
+	config, stored := &server.config, server.identity.Load()
+	response := &pb.ProbeResponse{Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone, JoinAddresses: config.JoinAddresses,
+		ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID), ProtocolVersion: transport.ProtocolVersion}
+	if stored.ClusterID == 0 {
+		if request.MemberAddress != "" {
+			server.contacts.addAddress(request.MemberAddress)
+		}
+		response.FoundingRefusal = server.describeFoundingRefusal()
+	}
+	return response, nil
 }
 
 func (service *formationService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
@@ -68,7 +86,7 @@ func callFormation[T any](ctx context.Context, config *Config, address string, t
 	if config.Credentials != nil {
 		transportCredentials = credentials.NewTLS(config.Credentials.NewPeerConfig())
 	}
-	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(transportCredentials),
+	connection, err := grpc.NewClient("passthrough:///"+url.PathEscape(address), grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)))
 	if err != nil {
 		return nil, err
@@ -79,15 +97,23 @@ func callFormation[T any](ctx context.Context, config *Config, address string, t
 	return call(ctx, pb.NewFormationClient(connection))
 }
 
-func (server *Server) probeJoinAddresses(ctx context.Context) []probeResult {
-	results := make([]probeResult, len(server.config.JoinAddresses))
+// probeAddresses adds this node's version and membership to request, and sends it to each address.
+func (server *Server) probeAddresses(ctx context.Context, addresses []string, request *pb.ProbeRequest) []probeResult {
+	request.ProtocolVersion = transport.ProtocolVersion
+	if server.identity.Load().ClusterID != 0 {
+		request.MemberAddress = server.config.AdvertiseAddress
+	}
+	results := make([]probeResult, len(addresses))
 	var group sync.WaitGroup
-	for index, address := range server.config.JoinAddresses {
+	for index, address := range addresses {
 		group.Go(func() {
 			response, err := callFormation(ctx, &server.config, address, probeTimeout,
 				func(ctx context.Context, client pb.FormationClient) (*pb.ProbeResponse, error) {
-					return client.Probe(ctx, &pb.ProbeRequest{})
+					return client.Probe(ctx, request)
 				})
+			if err == nil && response.ProtocolVersion != transport.ProtocolVersion {
+				response, err = nil, transport.NewVersionError(response.ProtocolVersion)
+			}
 			results[index] = probeResult{address, response, err}
 		})
 	}
@@ -105,9 +131,9 @@ func (server *Server) findCluster(ctx context.Context) error {
 		return fmt.Errorf("a new node needs --join: the addresses of a cluster's first five nodes, or %s alone for a cluster of one",
 			server.config.AdvertiseAddress)
 	}
-	const maxDelay, logInterval = time.Second, 10 * time.Second
+	const minDelay, maxDelay, logInterval = 20 * time.Millisecond, time.Second, 10 * time.Second
 	nextLogTime := time.Second
-	for delay := 10 * time.Millisecond; ; delay = min(delay*5/4, maxDelay) {
+	for {
 		stored := *server.identity.Load()
 		err := server.tryFindCluster(ctx, &stored)
 		if err == nil {
@@ -124,25 +150,18 @@ func (server *Server) findCluster(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(delay):
+		case <-time.After(min(max(server.getUptime()/20, minDelay), maxDelay)):
 		}
 	}
 }
 
 func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) error {
-	results := server.probeJoinAddresses(ctx)
+	results := server.probeAddresses(ctx, server.config.JoinAddresses, &pb.ProbeRequest{})
 	members := slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.response.GetClusterId() == 0 })
 	if len(members) == 0 {
-		founding, err := planFounding(stored.Token, server.config.JoinAddresses, results)
-		if err != nil {
-			return err
+		if members = server.probeContacts(ctx); len(members) == 0 {
+			return server.foundCluster(ctx, stored, results)
 		}
-		founding.ClusterId, founding.SplitKeys = rand.Uint64()|1, server.config.SplitKeys
-		encoded, err := founding.MarshalVT()
-		if err == nil {
-			_, err = stored.adoptFounding(encoded)
-		}
-		return err
 	}
 	for _, member := range members {
 		if member.response.ClusterId != members[0].response.ClusterId {
@@ -156,7 +175,7 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) 
 		}
 	}
 	// A stored token keeps the registration idempotent across a crash.
-	if err := server.storeIdentity(*stored); err != nil {
+	if err := server.storeToken(); err != nil {
 		return err
 	}
 	address := members[rand.IntN(len(members))].address
@@ -173,9 +192,28 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) 
 	return stored.adoptRegistration(response.Registration)
 }
 
+// foundCluster makes this node the first founder, if results allow it. A founding record names only
+// durable tokens, so a founder that crashes before it has adopted the record is still one afterwards.
+func (server *Server) foundCluster(ctx context.Context, stored *nodeIdentity, results []probeResult) error {
+	addresses := server.config.JoinAddresses
+	founding, err := planFounding(stored.Token, addresses, results)
+	if err != nil {
+		return err
+	}
+	results = server.probeAddresses(ctx, addresses[:len(founding.Founders)], &pb.ProbeRequest{StoresToken: true})
+	if founding, err = planFounding(stored.Token, addresses, results); err != nil {
+		return err
+	}
+	founding.ClusterId, founding.SplitKeys = rand.Uint64()|1, server.config.SplitKeys
+	encoded, err := founding.MarshalVT()
+	if err == nil {
+		_, err = stored.adoptFounding(encoded)
+	}
+	return err
+}
+
 // planFounding names the founders if it falls to the node with token to create the cluster: it is
 // the first of the first five addresses, which all answer and have the same joinAddresses.
-// No result may belong to a cluster.
 func planFounding(token string, joinAddresses []string, results []probeResult) (*directory.Founding, error) {
 	founding := &directory.Founding{}
 	for index, result := range results[:min(len(results), maxFounderCount)] {
@@ -185,6 +223,12 @@ func planFounding(token string, joinAddresses []string, results []probeResult) (
 		}
 		if !slices.Equal(response.JoinAddresses, joinAddresses) {
 			return nil, fmt.Errorf("%w for %s, whose --join is %v instead of %v", errNotYet, result.address, response.JoinAddresses, joinAddresses)
+		}
+		if response.ClusterId != 0 {
+			return nil, fmt.Errorf("%w to join the cluster of %s", errNotYet, result.address)
+		}
+		if response.FoundingRefusal != "" {
+			return nil, fmt.Errorf("%w for %s: %s", errNotYet, result.address, response.FoundingRefusal)
 		}
 		for earlierIndex, founder := range founding.Founders {
 			if founder.Token == response.Token || founder.Address == response.Address {
@@ -208,12 +252,15 @@ func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	stored := server.identity.Load()
 	var mismatch error
 	var hasPeer bool
-	for _, result := range server.probeJoinAddresses(ctx) {
+	for _, result := range server.probeAddresses(ctx, server.config.JoinAddresses, &pb.ProbeRequest{}) {
 		switch response := result.response; {
 		case response.GetClusterId() == 0 || response.Token == stored.Token:
 		case response.ClusterId == uint64(stored.ClusterID):
 			hasPeer = true
-			server.loop.Post(func() { server.network.AnnounceAddress(identity.NodeID(response.NodeId), response.Address) })
+			server.loop.Post(func() {
+				server.network.AnnounceAddress(identity.NodeID(response.NodeId), response.Address)
+				server.node.Directory.ObservePeer(identity.NodeID(response.NodeId))
+			})
 		default:
 			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
 				server.config.DataDirectory, stored.ClusterID, result.address, response.ClusterId)
@@ -225,7 +272,19 @@ func (server *Server) checkJoinAddresses(ctx context.Context) error {
 	return mismatch
 }
 
+// storeToken makes the token of a node without a cluster durable.
+func (server *Server) storeToken() error {
+	server.identityMutex.Lock()
+	defer server.identityMutex.Unlock()
+	if stored := server.identity.Load(); stored.ClusterID == 0 {
+		return stored.write(server.config.DataDirectory)
+	}
+	return nil
+}
+
 func (server *Server) storeIdentity(stored nodeIdentity) error {
+	server.identityMutex.Lock()
+	defer server.identityMutex.Unlock()
 	if err := stored.write(server.config.DataDirectory); err != nil {
 		return err
 	}

@@ -40,6 +40,7 @@ func TestOnlyTheFirstAddressFoundsACluster(t *testing.T) {
 func TestFoundingNeedsFiveDistinctNodesThatAgree(t *testing.T) {
 	for expectedMessage, change := range map[string]func(*probeResult){
 		"waiting for host-4:1: down": func(result *probeResult) { result.response, result.err = nil, errors.New("down") },
+		"host-4:1: contacted":        func(result *probeResult) { result.response.FoundingRefusal = "contacted" },
 		"whose --join is":            func(result *probeResult) { result.response.JoinAddresses = []string{"host-4:1"} },
 		"are the same node":          func(result *probeResult) { result.response.Token = "token-1" },
 		"advertise the same address": func(result *probeResult) { result.response.Address = "host-0:1" },
@@ -67,7 +68,7 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, err)
 	for expectedMessage, changed := range map[string][]byte{
 		"checksum mismatch": bytes.Replace(content, []byte(`"node_id": 7`), []byte(`"node_id": 3`), 1),
-		"format version 2":  bytes.Replace(content, []byte(`"format_version": 1`), []byte(`"format_version": 2`), 1),
+		"format version 3":  bytes.Replace(content, []byte(`"format_version": 2`), []byte(`"format_version": 3`), 1),
 		"unexpected end":    nil,
 	} {
 		require.NoError(t, os.WriteFile(path, changed, 0o600))
@@ -78,4 +79,17 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, os.Rename(path, filepath.Join(directory, "other")))
 	_, err = openIdentity(directory)
 	require.ErrorContains(t, err, "needs an empty directory")
+}
+
+func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, nodeIdentity{FormatVersion: 1, Token: "token", ClusterID: 5, NodeID: 7}.write(directory))
+	for range 2 {
+		opened, err := openIdentity(directory)
+		require.NoError(t, err)
+		require.Equal(t, nodeIdentity{FormatVersion: 2, Token: "token", ClusterID: 5, NodeID: 7, Checksum: opened.Checksum}, opened)
+		content, err := os.ReadFile(filepath.Join(directory, identityFileName))
+		require.NoError(t, err)
+		require.Contains(t, string(content), `"format_version": 2`)
+	}
 }

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	identityFileName      = "IDENTITY"
-	identityFormatVersion = 1
+	identityFileName = "IDENTITY"
+	// identityFormatVersion covers the whole directory: a release refuses a higher one before it opens any other file.
+	identityFormatVersion = 2
 )
 
 // nodeIdentity is the JSON content of the identity file.
@@ -48,8 +49,8 @@ func (stored nodeIdentity) computeChecksum() uint32 {
 }
 
 // openIdentity reads the identity file, or returns a new token if the data directory is empty.
-// That token is not stored yet: a copy of the directory that is taken while the node waits for its
-// cluster must not be able to claim a founder's identity later, with none of its data.
+// That token is stored only just before a cluster records it, so that a copy of the directory that is
+// taken while the node waits cannot claim its identity.
 func openIdentity(dataDirectory string) (nodeIdentity, error) {
 	path := filepath.Join(dataDirectory, identityFileName)
 	content, err := os.ReadFile(path)
@@ -63,10 +64,14 @@ func openIdentity(dataDirectory string) (nodeIdentity, error) {
 	switch {
 	case err != nil:
 		return stored, fmt.Errorf("read %s: %w", path, err)
-	case stored.FormatVersion != identityFormatVersion:
-		return stored, fmt.Errorf("%s has format version %d, and this release reads version %d", path, stored.FormatVersion, identityFormatVersion)
+	case stored.FormatVersion < 1 || stored.FormatVersion > identityFormatVersion:
+		return stored, fmt.Errorf("%s has format version %d, and this release reads versions 1 to %d",
+			path, stored.FormatVersion, identityFormatVersion)
 	case stored.Checksum != stored.computeChecksum():
 		return stored, fmt.Errorf("%s is corrupt: checksum mismatch: expected %d, actual %d", path, stored.Checksum, stored.computeChecksum())
+	case stored.FormatVersion < identityFormatVersion:
+		stored.FormatVersion = identityFormatVersion
+		return stored, stored.write(dataDirectory)
 	}
 	return stored, nil
 }

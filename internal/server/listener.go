@@ -87,8 +87,12 @@ func (router *clientRouter) selectProtocol(connection net.Conn) (net.Conn, chan 
 
 // newListener returns a listener that accepts from connections. Closing it leaves the router open.
 func (router *clientRouter) newListener(connections <-chan net.Conn) net.Listener {
+	return newChannelListener(router.listener.Addr(), connections)
+}
+
+func newChannelListener(address net.Addr, connections <-chan net.Conn) *channelListener {
 	closed := make(chan struct{})
-	return &channelListener{router.listener.Addr(), connections, closed, sync.OnceFunc(func() { close(closed) })}
+	return &channelListener{address, connections, closed, sync.OnceFunc(func() { close(closed) })}
 }
 
 type channelListener struct {

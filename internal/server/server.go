@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,6 +54,11 @@ type Server struct {
 	startTime time.Time
 	bootID    identity.BootID
 	identity  atomic.Pointer[nodeIdentity]
+	// identityMutex serializes the writes of identity.
+	identityMutex sync.Mutex
+	// contacts holds the members that have called since listenTime, while the node had no cluster.
+	contacts   contactList
+	listenTime time.Time
 	// startupReason says what the node waits for. It is nil once the node runs, and the fields
 	// below do not change from then on.
 	startupReason atomic.Pointer[string]
@@ -150,7 +156,12 @@ func (server *Server) setBudgets(budgetBytes int64) {
 }
 
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
-	peerListener, clientListener := transport.SplitListener(listener)
+	var descriptorLimit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
+		return fmt.Errorf("read the limit of open files: %w", err)
+	}
+	peerListener, clientListener := transport.SplitListener(listener, int(descriptorLimit.Cur), server.logger)
+	server.listenTime, peerListener = time.Now(), server.recordContacts(peerListener)
 	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
 	go router.run(ctx)
 	httpServer := server.newHTTPServer()
@@ -195,6 +206,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 			return err
 		}
 	}
+	go server.announceCluster(ctx)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.

@@ -13,8 +13,9 @@ import (
 // Each channel is a byte stream of messages, and a frame carries the next part of one stream.
 // docs/formats/peer-protocol.md specifies both.
 const (
-	frameHeaderBytes   = 13 // Kind, body length, timestamp.
-	messageHeaderBytes = 8  // Payload length, checksum.
+	frameHeaderBytes    = 17 // Kind, body length, timestamp, and the checksum of those.
+	frameChecksumOffset = frameHeaderBytes - crc32.Size
+	messageHeaderBytes  = 8 // Payload length, checksum.
 
 	// frameGoodbye is the kind of a sender's last frame. The other kinds are the channels.
 	frameGoodbye = 0xff
@@ -139,7 +140,8 @@ func (queues *sendQueues) releaseMemory() {
 
 func appendFrameHeader(buffer []byte, kind byte, bodyBytes int, timestamp hlc.Timestamp) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, kind), uint32(bodyBytes))
-	return binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(timestamp))
+	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[len(buffer)-frameChecksumOffset:], checksumTable))
 }
 
 // frameDecoder turns a connection's bytes, in pieces of any size, into messages.
@@ -188,7 +190,10 @@ func (decoder *frameDecoder) decodeHeader() error {
 	header := decoder.header
 	decoder.header = header[:0]
 	kind, bodyBytes := header[0], int(binary.LittleEndian.Uint32(header[1:]))
+	expected, actual := binary.LittleEndian.Uint32(header[frameChecksumOffset:]), crc32.Checksum(header[:frameChecksumOffset], checksumTable)
 	switch {
+	case actual != expected:
+		return fmt.Errorf("checksum mismatch in a frame header: expected %#08x, actual %#08x", expected, actual)
 	case decoder.hasGoodbye:
 		return fmt.Errorf("frame of kind %d follows the goodbye frame", kind)
 	case kind == frameGoodbye && bodyBytes == 0:

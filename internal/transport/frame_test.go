@@ -32,7 +32,7 @@ func encodeSample() []byte {
 }
 
 func TestFrameEncodingIsStable(t *testing.T) {
-	expected := "02" + "0b000000" + "0807060504030201" + "03000000" + "b73f4b36" + "616263"
+	expected := "02" + "0b000000" + "0807060504030201" + "99cedeaa" + "03000000" + "b73f4b36" + "616263"
 	require.Equal(t, expected, hex.EncodeToString(encodeSample()))
 }
 
@@ -61,11 +61,20 @@ func TestFramesRoundTripInAnyPieces(t *testing.T) {
 }
 
 func TestCorruptMessageIsNeverDelivered(t *testing.T) {
-	for bit := frameHeaderBytes * 8; bit < len(encodeSample())*8; bit++ {
+	for bit := range len(encodeSample()) * 8 {
 		encoded := encodeSample()
 		encoded[bit/8] ^= 1 << (bit % 8)
 		actual, _ := decodeInPieces(encoded, len(encoded))
 		require.Equal(t, decodedMessages{}, actual, "bit %d", bit)
+	}
+}
+
+func TestCorruptHeaderNeverReachesTheClock(t *testing.T) {
+	for bit := range frameHeaderBytes * 8 {
+		encoded := encodeSample()
+		encoded[bit/8] ^= 1 << (bit % 8)
+		decoder := frameDecoder{onTimestamp: func(timestamp hlc.Timestamp) { t.Fatalf("bit %d: observed the timestamp %d", bit, timestamp) }}
+		require.ErrorContains(t, decoder.decodeBytes(encoded), "checksum mismatch")
 	}
 }
 

@@ -17,12 +17,17 @@ const (
 	// magic begins every peer connection, before TLS. No HTTP request or TLS record begins with
 	// its first byte.
 	magic = "\xf7TIDEMK"
-	// The protocol versions that this build speaks.
-	minProtocolVersion, maxProtocolVersion = 1, 1
+	// ProtocolVersion is the only version of the peer protocol that this build speaks.
+	ProtocolVersion = 2
+
+	// tlsRecordPrefix is the start of a TLS handshake, read as hello.MinVersion.
+	tlsRecordPrefix = 0x0316
 
 	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
 )
+
+var errUnexpectedTLS = errors.New("peer began a TLS handshake: both nodes must use TLS, or neither")
 
 // hello is the fixed part of each side's first message. The advertised address follows it.
 type hello struct {
@@ -77,12 +82,8 @@ func (network *TCP) dialPeer(node identity.NodeID, address string) (*handshake, 
 // acceptPeer blocks until the handshake of an incoming connection ends.
 func (network *TCP) acceptPeer(connection net.Conn) (*handshake, error) {
 	return network.runHandshake(connection, func(result *handshake) error {
-		prefix := make([]byte, len(magic))
-		if _, err := io.ReadFull(connection, prefix); err != nil {
+		if err := readMagic(connection); err != nil {
 			return err
-		}
-		if string(prefix) != magic {
-			return fmt.Errorf("expected prefix %q, actual %q", magic, prefix)
 		}
 		if network.options.TLS != nil {
 			result.stream = tls.Server(result.socket, network.options.TLS)
@@ -92,7 +93,7 @@ func (network *TCP) acceptPeer(connection net.Conn) (*handshake, error) {
 		}
 		result.dialer = result.peer.NodeID
 		// The confirmation shows that the dialer was alive after startTime, and wants this node.
-		_, err := io.ReadFull(result.stream, prefix[:1])
+		_, err := io.ReadFull(result.stream, make([]byte, 1))
 		return err
 	})
 }
@@ -117,7 +118,7 @@ func (network *TCP) runHandshake(connection net.Conn, exchange func(*handshake) 
 // exchangeHellos sends before it checks, so that both sides can report a mismatch.
 func (network *TCP) exchangeHellos(result *handshake) error {
 	options := &network.options
-	own := hello{minProtocolVersion, maxProtocolVersion, options.ClusterID, options.NodeID, options.BootID, uint16(len(options.Address))}
+	own := hello{ProtocolVersion, ProtocolVersion, options.ClusterID, options.NodeID, options.BootID, uint16(len(options.Address))}
 	encoded, err := binary.Append(nil, binary.LittleEndian, own)
 	if err != nil {
 		return err
@@ -130,9 +131,10 @@ func (network *TCP) exchangeHellos(result *handshake) error {
 		return fmt.Errorf("read hello (both nodes must use TLS, or neither): %w", err)
 	}
 	switch {
-	case peer.MinVersion > maxProtocolVersion || peer.MaxVersion < minProtocolVersion:
-		return fmt.Errorf("peer speaks protocol versions %d to %d, this node %d to %d (both nodes must use TLS, or neither)",
-			peer.MinVersion, peer.MaxVersion, minProtocolVersion, maxProtocolVersion)
+	case peer.MinVersion == tlsRecordPrefix:
+		return errUnexpectedTLS
+	case peer.MinVersion > ProtocolVersion || peer.MaxVersion < ProtocolVersion:
+		return NewVersionError(uint32(peer.MaxVersion))
 	case peer.ClusterID != options.ClusterID:
 		return fmt.Errorf("peer belongs to another cluster: expected %016x, actual %016x", options.ClusterID, peer.ClusterID)
 	case peer.NodeID == 0 || peer.BootID == 0:
@@ -140,8 +142,48 @@ func (network *TCP) exchangeHellos(result *handshake) error {
 	case peer.NodeID == options.NodeID:
 		return fmt.Errorf("peer has this node's ID %d", peer.NodeID)
 	}
-	address := make([]byte, peer.AddressBytes)
-	_, err = io.ReadFull(result.stream, address)
-	result.address = string(address)
+	result.address, err = peer.readAddress(result.stream)
 	return err
+}
+
+func (peer *hello) readAddress(stream io.Reader) (string, error) {
+	address := make([]byte, peer.AddressBytes)
+	_, err := io.ReadFull(stream, address)
+	return string(address), err
+}
+
+func readMagic(connection net.Conn) error {
+	prefix := make([]byte, len(magic))
+	if _, err := io.ReadFull(connection, prefix); err != nil {
+		return err
+	}
+	if string(prefix) != magic {
+		return fmt.Errorf("expected prefix %q, actual %q", magic, prefix)
+	}
+	return nil
+}
+
+// NewVersionError describes a node that speaks otherVersion of the protocol. Either node may log it.
+func NewVersionError(otherVersion uint32) error {
+	return fmt.Errorf("nodes with the protocol versions %d and %d cannot run together: stop all nodes, then start all with the newer release",
+		max(otherVersion, 1), ProtocolVersion)
+}
+
+// ReadCallerAddress returns the address that the dialer of a peer connection advertises, for a node
+// that has no cluster yet. It sends no hello. tlsConfig may be nil.
+func ReadCallerAddress(connection net.Conn, tlsConfig *tls.Config) (string, error) {
+	if err := errors.Join(connection.SetDeadline(time.Now().Add(handshakeTimeout)), readMagic(connection)); err != nil {
+		return "", err
+	}
+	if tlsConfig != nil {
+		connection = tls.Server(connection, tlsConfig)
+	}
+	var peer hello
+	if err := binary.Read(connection, binary.LittleEndian, &peer); err != nil {
+		return "", err
+	}
+	if peer.MinVersion == tlsRecordPrefix {
+		return "", errUnexpectedTLS
+	}
+	return peer.readAddress(connection)
 }

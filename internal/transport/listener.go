@@ -3,11 +3,13 @@ package transport
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -19,20 +21,33 @@ const (
 
 // SplitListener divides the TCP connections of listener by their first byte: those of the peer
 // protocol go to peers, all others to clients. It consumes no byte and does not wrap the
-// connections. Closing both results closes listener.
-func SplitListener(listener net.Listener) (peers, clients net.Listener) {
+// connections. Closing both results closes listener. It closes the client connections that would
+// take the last third of descriptorLimit, which is the process's limit of open files.
+func SplitListener(listener net.Listener, descriptorLimit int, logger *slog.Logger) (peers, clients net.Listener) {
+	reserve, warnings := newDescriptorReserve(descriptorLimit), rate.Sometimes{Interval: warningInterval}
 	peerBranch, clientBranch := newBranchListener(listener), newBranchListener(listener)
 	peerBranch.sibling, clientBranch.sibling = clientBranch, peerBranch
 	go func() {
 		defer peerBranch.cancel()
 		defer clientBranch.cancel()
 		acceptUntilClosed(listener, func(connection net.Conn) {
+			isReserved := reserve.addConnection(connection)
 			go func() {
-				if firstByte, err := peekFirstByte(connection); err != nil {
+				firstByte, err := peekFirstByte(connection)
+				if isReserved {
+					reserve.removeConnection(connection)
+				}
+				switch {
+				case err != nil:
 					_ = connection.Close()
-				} else if firstByte == magic[0] {
+				case firstByte == magic[0]:
 					peerBranch.offerConnection(connection)
-				} else {
+				case isReserved:
+					_ = connection.Close()
+					warnings.Do(func() {
+						logger.Warn("refusing client connections, because two thirds of the file descriptors are in use", "limit", descriptorLimit)
+					})
+				default:
 					limitUnsentBytes(connection)
 					clientBranch.offerConnection(connection)
 				}

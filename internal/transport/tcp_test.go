@@ -251,12 +251,24 @@ func TestHandshakeMismatchIsRefused(t *testing.T) {
 	}
 }
 
+func TestPeerOfAnEarlierReleaseIsRefused(t *testing.T) {
+	node := startNode(t, 1, nil)
+	connection, err := net.Dial("tcp", node.options.Address)
+	require.NoError(t, err)
+	defer connection.Close()
+	encoded, err := binary.Append([]byte(magic), binary.LittleEndian, hello{1, 1, 7, 2, 1, 0})
+	require.NoError(t, err)
+	_, err = connection.Write(append(encoded, 1))
+	require.NoError(t, err)
+	node.waitUntil("the refusal", func() bool { return node.log.containsText("protocol versions 1 and 2 cannot run together") })
+}
+
 // startRawHandshake acts as node 2, up to the confirmation.
 func startRawHandshake(t *testing.T, target *testNode, bootID identity.BootID) net.Conn {
 	connection, err := net.Dial("tcp", target.options.Address)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	encoded, err := binary.Append([]byte(magic), binary.LittleEndian, hello{1, 1, 7, 2, bootID, 0})
+	encoded, err := binary.Append([]byte(magic), binary.LittleEndian, hello{ProtocolVersion, ProtocolVersion, 7, 2, bootID, 0})
 	require.NoError(t, err)
 	_, err = connection.Write(encoded)
 	require.NoError(t, err)
@@ -316,7 +328,7 @@ func TestBlockedMessagesAreDropped(t *testing.T) {
 func TestSplitListenerConsumesNothing(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	peers, clients := SplitListener(listener)
+	peers, clients := SplitListener(listener, 1<<20, slog.New(slog.DiscardHandler))
 	for expected, branch := range map[string]net.Listener{magic: peers, "PRI * HTTP/2.0": clients, "\x16\x03\x01": clients} {
 		outgoing, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)

@@ -1,0 +1,117 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// Empty disks cannot tell a first start from the loss of every node in --join. The other members can, so
+// they contact those addresses, and a node that was contacted founds no cluster (journal/formation.md).
+const (
+	// contactWait is how long a new node listens before it may become a founder. It exceeds
+	// announcementInterval, and the transport's connect timeout plus its redial delay.
+	contactWait          = 1500 * time.Millisecond
+	announcementInterval = 500 * time.Millisecond
+	maxContactCount      = 16
+)
+
+// contactList holds the addresses of cluster members that called a node without a cluster. It is safe for concurrent use.
+type contactList struct {
+	mutex     sync.Mutex
+	addresses []string
+}
+
+func (list *contactList) addAddress(address string) {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	if !slices.Contains(list.addresses, address) {
+		list.addresses = append(list.addresses[max(0, len(list.addresses)+1-maxContactCount):], address)
+	}
+}
+
+func (list *contactList) removeAddress(address string) {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	list.addresses = slices.DeleteFunc(list.addresses, func(listed string) bool { return listed == address })
+}
+
+func (list *contactList) listAddresses() []string {
+	list.mutex.Lock()
+	defer list.mutex.Unlock()
+	return slices.Clone(list.addresses)
+}
+
+// recordContacts returns the peer connections that arrive once the node has a cluster. It records
+// the callers of earlier ones.
+func (server *Server) recordContacts(peers net.Listener) net.Listener {
+	connections := make(chan net.Conn)
+	result := newChannelListener(peers.Addr(), connections)
+	route := func(connection net.Conn) {
+		if server.identity.Load().ClusterID != 0 {
+			select {
+			case connections <- connection:
+				return
+			case <-result.closed:
+			case <-time.After(handshakeTimeout):
+			}
+		} else if address, err := transport.ReadCallerAddress(connection, server.config.Credentials.NewPeerConfig()); err == nil {
+			server.contacts.addAddress(address)
+		}
+		_ = connection.Close()
+	}
+	go func() {
+		for connection, err := peers.Accept(); err == nil; connection, err = peers.Accept() {
+			go route(connection)
+		}
+	}()
+	return result
+}
+
+// describeFoundingRefusal returns why the node may not become a founder, or "".
+func (server *Server) describeFoundingRefusal() string {
+	if addresses := server.contacts.listAddresses(); len(addresses) > 0 {
+		return fmt.Sprintf("the cluster of %s expects a member at this address; add that node to --join, "+
+			"or stop that cluster and restart this node to create a new one", addresses[0])
+	}
+	if time.Since(server.listenTime) < contactWait {
+		return "it is listening for an existing cluster"
+	}
+	return ""
+}
+
+// probeContacts returns the contacts that belong to a cluster and have this node's --join.
+func (server *Server) probeContacts(ctx context.Context) (members []probeResult) {
+	for _, result := range server.probeAddresses(ctx, server.contacts.listAddresses(), &pb.ProbeRequest{}) {
+		switch {
+		case result.err != nil:
+		case result.response.ClusterId == 0:
+			server.contacts.removeAddress(result.address)
+		case slices.Equal(result.response.JoinAddresses, server.config.JoinAddresses):
+			members = append(members, result)
+		}
+	}
+	return members
+}
+
+// announceCluster contacts the --join addresses while this node leads the directory, because no peer
+// dials a founder whose replicas were rebuilt elsewhere. It returns if this node is at one of them.
+func (server *Server) announceCluster(ctx context.Context) {
+	isOwn := func(result probeResult) bool { return result.response.GetToken() == server.identity.Load().Token }
+	for ticks := time.Tick(announcementInterval); ctx.Err() == nil; <-ticks {
+		if isLeader, _ := readOnLoop(ctx, server, server.node.Directory.IsLeader); !isLeader {
+			continue
+		}
+		round, cancel := context.WithTimeout(ctx, contactWait-announcementInterval)
+		results := server.probeAddresses(round, server.config.JoinAddresses, &pb.ProbeRequest{})
+		if cancel(); slices.ContainsFunc(results, isOwn) {
+			return
+		}
+	}
+}
