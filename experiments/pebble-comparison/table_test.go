@@ -35,7 +35,7 @@ func buildSSTable(b *testing.B, path string) visitFunction {
 
 func buildTable(b *testing.B, path string) visitFunction {
 	store := table.NewStore(table.Options{FS: osfs.New(), Directory: filepath.Dir(path), BlockCacheBytes: cacheBytes, MaxOpenFiles: 1})
-	writer, err := store.CreateTable(1, table.CompressionSmall)
+	writer, err := store.CreateTable(1, table.MakeID(0, 1), table.CompressionSmall)
 	require.NoError(b, err)
 	for entry := range generateEntries {
 		_ = writer.Add(entry) // Finish repeats the error.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -44,6 +45,8 @@ type Options struct {
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
 	MaxOpenFiles int
 	Logger       *slog.Logger
+	// Random is used only during Open. The default is the runtime's generator.
+	Random *rand.Rand
 	// PaceFlush and PaceCompaction run after each large write of such a task, and may block.
 	PaceFlush, PaceCompaction func(byteCount int)
 }
@@ -55,6 +58,8 @@ type Engine struct {
 	manifest *manifest.Manifest
 	tables   *table.Store
 	files    fileSet
+	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
+	tableSalt uint64
 
 	mutex sync.Mutex
 	// trees holds each shard's latest tree, open or closed.
@@ -101,7 +106,11 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	if err := options.FS.MakeDirectory(options.Directory); err != nil {
 		return nil, nil, fmt.Errorf("create directory %s: %w", options.Directory, err)
 	}
-	engine := &Engine{options: options, trees: map[identity.ShardID]*Tree{}}
+	drawSalt := rand.Uint64
+	if options.Random != nil {
+		drawSalt = options.Random.Uint64
+	}
+	engine := &Engine{options: options, tableSalt: drawSalt(), trees: map[identity.ShardID]*Tree{}}
 	if err := engine.listFiles(); err != nil {
 		return nil, nil, err
 	}
@@ -191,17 +200,15 @@ func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Time
 	return file
 }
 
-func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (_ *Tree, err error) {
+func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) {
 	var tables []liveTable
 	for _, reference := range record.Tables {
 		file := engine.files.addRecoveredFile(table.Number(reference.Number), hlc.Timestamp(record.ErasedThrough))
 		tables = append(tables, liveTable{file: file, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
 	}
-	for _, live := range tables {
-		if live.file.Table == nil {
-			if live.file.Table, err = engine.tables.OpenTable(live.file.number); err != nil {
-				return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
-			}
+	for index, live := range tables {
+		if err := engine.openReferencedTable(live.file, table.ID(record.Tables[index].Id)); err != nil {
+			return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
 		}
 	}
 	var tombstones []tombstone.Tombstone
@@ -214,6 +221,19 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (_ *Tree, err e
 		tombstones = append(tombstones, decoded...)
 	}
 	return engine.addTree(engine.makeVersion(record, tables, buildIndex(tombstones))), nil
+}
+
+// openReferencedTable opens file unless it is open, and checks that it is the table that a checkpoint names.
+func (engine *Engine) openReferencedTable(file *tableFile, expectedID table.ID) (err error) {
+	if file.Table == nil {
+		if file.Table, err = engine.tables.OpenTable(file.number); err != nil {
+			return err
+		}
+	}
+	if file.ID != expectedID {
+		return fmt.Errorf("%w: table %d has ID %#x, but the manifest expects %#x", ErrCorruption, file.number, file.ID, expectedID)
+	}
+	return nil
 }
 
 func buildIndex(tombstones []tombstone.Tombstone) *tombstone.Index {

@@ -26,7 +26,7 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-var writesGolden = flag.Bool("write-golden", false, "write testdata/format-1 if it is missing")
+var writesGolden = flag.Bool("write-golden", false, "write the missing directories of testdata")
 
 func TestBufferOrdersEntries(t *testing.T) {
 	runSeeds(t, 3, func(t *testing.T, seed uint64) {
@@ -266,9 +266,15 @@ func FuzzSnapshotChunk(f *testing.F) {
 	})
 }
 
-// Every release must read testdata/format-1. A new format gets a new directory.
-func TestGoldenDirectoryOpens(t *testing.T) {
-	golden, keys := filepath.Join("testdata", "format-1"), makeNumberedKeys(600)
+// Every release must read these directories. A new format gets a new one.
+func TestGoldenDirectoriesOpen(t *testing.T) {
+	for _, name := range []string{"format-1", "format-2"} {
+		t.Run(name, func(t *testing.T) { checkGoldenDirectory(t, filepath.Join("testdata", name)) })
+	}
+}
+
+func checkGoldenDirectory(t *testing.T, golden string) {
+	keys := makeNumberedKeys(600)
 	if _, err := os.Stat(golden); *writesGolden && err != nil {
 		shard := &fixture{t: t}
 		engine, _, err := Open(Options{FS: osfs.New(), Directory: golden})

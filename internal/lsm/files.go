@@ -179,15 +179,15 @@ type tableBuilder struct {
 func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 	if builder.file == nil {
 		builder.file = builder.engine.files.allocateFile(builder.erasedThrough)
-		compression := table.CompressionFast
+		id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), table.CompressionFast
 		if builder.isLongLived {
 			compression = table.CompressionSmall
 		}
 		if builder.spare = builder.engine.files.takeSpare(builder.expectedBytes); builder.spare != nil {
 			builder.engine.reusedFileCount.Add(1)
-			builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, compression)
+			builder.writer, err = builder.engine.tables.OverwriteTable(builder.spare.number, builder.file.number, id, compression)
 		} else {
-			builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, compression)
+			builder.writer, err = builder.engine.tables.CreateTable(builder.file.number, id, compression)
 		}
 		if err != nil {
 			return err

@@ -80,3 +80,12 @@ func TestShorterTableLeavesNothingOfItsSpare(t *testing.T) {
 	shard.restartEngine()
 	shard.requireValues(30, "b@10")
 }
+
+func TestSpareWhoseFileWasDeletedIsReplacedByANewFile(t *testing.T) {
+	shard := newFixtureWithSpare(t)
+	require.NoError(t, shard.fs.Remove(testDirectory+"/"+shard.engine.files.spares.files[0].file.number.GetFileName()))
+	shard.compactTables()
+	shard.requireErasedSpare()
+	shard.restartEngine()
+	shard.requireValues(30, "b@10")
+}

@@ -102,7 +102,9 @@ type stagedVersion struct {
 func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *manifestpb.Change, tables []liveTable, tombstones *tombstone.Index) stagedVersion {
 	update := change.Checkpoint
 	for _, live := range tables {
-		update.Tables = append(update.Tables, &manifestpb.Table{Number: uint64(live.file.Number), GcThreshold: uint64(live.gcThreshold)})
+		update.Tables = append(update.Tables, &manifestpb.Table{
+			Number: uint64(live.file.Number), Id: uint64(live.file.ID), GcThreshold: uint64(live.gcThreshold),
+		})
 	}
 	merged := manifest.MergeChange(previous, change)
 	droppedThrough := max(computeDroppedThrough(merged, tables), hlc.Timestamp(previous.GetTombstonesDroppedThrough()))

@@ -15,15 +15,30 @@ import (
 // The file is a sequence of frames, each written by one write and one sync:
 //
 //	magic (4) | version (4) | offset (8) | payload length (8) | payload CRC-32C (4) | header CRC-32C (4) | Edit
+//
+// From version 2 on, the payload's checksum is seeded with the header checksum of the previous frame. So a frame
+// of an earlier file, which a lost write can expose at the same offset, is not taken for this file's.
 const (
 	frameMagic       = "TMMF"
-	formatVersion    = 1
+	formatVersion    = 2
 	frameHeaderBytes = 32
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-func encodeFrame(changes []*manifestpb.Change, offset int64) ([]byte, error) {
+// framePosition is where a frame starts. The zero value is the start of the file.
+type framePosition struct {
+	offset int64
+	// previousChecksum is the header checksum of the frame that ends there.
+	previousChecksum uint32
+}
+
+// skipFrame returns the position after frame, which starts at position.
+func (position framePosition) skipFrame(frame []byte) framePosition {
+	return framePosition{position.offset + int64(len(frame)), binary.LittleEndian.Uint32(frame[28:])}
+}
+
+func encodeFrame(changes []*manifestpb.Change, position framePosition) ([]byte, error) {
 	edit := manifestpb.Edit{Changes: changes}
 	frame := make([]byte, frameHeaderBytes+edit.SizeVT())
 	payload := frame[frameHeaderBytes:]
@@ -31,9 +46,9 @@ func encodeFrame(changes []*manifestpb.Change, offset int64) ([]byte, error) {
 		return nil, fmt.Errorf("encode manifest edit: %w", err)
 	}
 	header := binary.LittleEndian.AppendUint32(append(frame[:0], frameMagic...), formatVersion)
-	header = binary.LittleEndian.AppendUint64(header, uint64(offset))
+	header = binary.LittleEndian.AppendUint64(header, uint64(position.offset))
 	header = binary.LittleEndian.AppendUint64(header, uint64(len(payload)))
-	header = binary.LittleEndian.AppendUint32(header, crc32.Checksum(payload, checksumTable))
+	header = binary.LittleEndian.AppendUint32(header, crc32.Update(position.previousChecksum, checksumTable, payload))
 	binary.LittleEndian.PutUint32(frame[len(header):], crc32.Checksum(header, checksumTable))
 	return frame, nil
 }
@@ -45,38 +60,40 @@ func hasHeaderAt(data []byte, offset int) bool {
 		binary.LittleEndian.Uint32(header[28:]) == crc32.Checksum(header[:28], checksumTable)
 }
 
-// getPayloadAt returns false if no intact frame starts at offset.
-func getPayloadAt(data []byte, offset int) ([]byte, bool) {
-	if !hasHeaderAt(data, offset) {
+// getFrameAt returns the frame whose valid header is at position, and whether its payload is intact.
+func getFrameAt(data []byte, position framePosition) ([]byte, bool) {
+	frame := data[position.offset:]
+	length := binary.LittleEndian.Uint64(frame[16:])
+	if length > uint64(len(frame)-frameHeaderBytes) {
 		return nil, false
 	}
-	header, rest := data[offset:], data[offset+frameHeaderBytes:]
-	length := binary.LittleEndian.Uint64(header[16:])
-	if length > uint64(len(rest)) {
-		return nil, false
-	}
-	return rest[:length], crc32.Checksum(rest[:length], checksumTable) == binary.LittleEndian.Uint32(header[24:])
+	frame = frame[:frameHeaderBytes+length]
+	return frame, crc32.Update(position.previousChecksum, checksumTable, frame[frameHeaderBytes:]) == binary.LittleEndian.Uint32(frame[24:])
 }
 
 // decodeFile returns the checkpoints in the contents of a manifest file, ordered by shard ID, and
 // fills removals. It ignores a damaged last frame, which is a commit that a crash interrupted.
 func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
-	offset := 0
-	for {
-		payload, isIntact := getPayloadAt(data, offset)
+	var position framePosition
+	for hasHeaderAt(data, int(position.offset)) {
+		version := binary.LittleEndian.Uint32(data[position.offset+4:])
+		if version == 1 {
+			position.previousChecksum = 0
+		} else if version != formatVersion {
+			return nil, fmt.Errorf("read manifest: format version %d is not supported: expected 1 to %d", version, formatVersion)
+		}
+		frame, isIntact := getFrameAt(data, position)
 		if !isIntact {
 			break
 		}
-		if version := binary.LittleEndian.Uint32(data[offset+4:]); version != formatVersion {
-			return nil, fmt.Errorf("read manifest: format version %d is not supported: expected %d", version, formatVersion)
-		}
-		if err := checkpoints.applyPayload(payload, removals); err != nil {
+		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals); err != nil {
 			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
-			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", offset, err)
+			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", position.offset, err)
 		}
-		offset += frameHeaderBytes + len(payload)
+		position = position.skipFrame(frame)
 	}
+	offset := int(position.offset)
 	// The first frame is synced before the file gets its name, and each frame before the next starts.
 	isCorrupt := offset == 0
 	for later := offset + 1; later < len(data) && !isCorrupt; later++ {

@@ -39,7 +39,7 @@ type Manifest struct {
 	// fileMutex is held during I/O. It guards the fields below, and is taken before stateMutex.
 	fileMutex    sync.Mutex
 	file         env.File
-	size         int64
+	end          framePosition
 	rewriteBytes int64
 	failure      error
 
@@ -133,18 +133,18 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 	if manifest.failure != nil {
 		return manifest.failure
 	}
-	if manifest.size > manifest.rewriteBytes {
+	if manifest.end.offset > manifest.rewriteBytes {
 		// On a full disk, appending may still succeed and free space.
 		if err := manifest.rewriteFile(); errors.Is(err, ErrFailed) {
 			return err
 		}
 	}
-	frame, err := encodeFrame(changes, manifest.size)
+	frame, err := encodeFrame(changes, manifest.end)
 	if err != nil {
 		return err
 	}
-	if _, err := manifest.file.WriteAt(frame, manifest.size); err != nil {
-		if undoErr := errors.Join(manifest.file.Truncate(manifest.size), manifest.file.Sync()); undoErr != nil {
+	if _, err := manifest.file.WriteAt(frame, manifest.end.offset); err != nil {
+		if undoErr := errors.Join(manifest.file.Truncate(manifest.end.offset), manifest.file.Sync()); undoErr != nil {
 			return manifest.recordFailure(undoErr)
 		}
 		return fmt.Errorf("append to manifest: %w", err)
@@ -152,12 +152,12 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 	if err := manifest.file.Sync(); err != nil {
 		return manifest.recordFailure(err)
 	}
-	manifest.size += int64(len(frame))
+	manifest.end = manifest.end.skipFrame(frame)
 	// An empty frame, which the next commit overwrites, proves that this one was synced. Without it,
 	// later damage would pass for a torn write, and silently undo the commit. Only a power failure can
 	// lose it, and after that the node's replicas are unverified anyway.
-	if seal, err := encodeFrame(nil, manifest.size); err == nil {
-		_, _ = manifest.file.WriteAt(seal, manifest.size) // The commit is durable, even on a full disk.
+	if seal, err := encodeFrame(nil, manifest.end); err == nil {
+		_, _ = manifest.file.WriteAt(seal, manifest.end.offset) // The commit is durable, even on a full disk.
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func (manifest *Manifest) rewriteFile() error {
 	for _, checkpoint := range manifest.checkpoints.listCheckpoints() {
 		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
 	}
-	frame, err := encodeFrame(changes, 0)
+	frame, err := encodeFrame(changes, framePosition{})
 	if err != nil {
 		return err
 	}
@@ -230,8 +230,8 @@ func (manifest *Manifest) rewriteFile() error {
 	if manifest.file != nil {
 		_ = manifest.file.Close() // Every write to it was synced.
 	}
-	manifest.file, manifest.size = file, int64(len(frame))
-	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.size)
+	manifest.file, manifest.end = file, framePosition{}.skipFrame(frame)
+	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.end.offset)
 	if err = manifest.fs.Rename(temporaryPath, filepath.Join(manifest.directory, FileName)); err == nil {
 		err = manifest.fs.SyncDirectory(manifest.directory)
 	}

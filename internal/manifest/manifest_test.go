@@ -81,20 +81,37 @@ func TestRewriteErasesSupersededMetadata(t *testing.T) {
 func TestOnlyAnUnsealedLastFrameMayBeTorn(t *testing.T) {
 	manifest, fileSystem := openTestManifest(t)
 	require.NoError(t, manifest.Commit(makeReplacement(1, 10, "first")))
-	lastFrameOffset := int(manifest.size)
+	lastFrameOffset := int(manifest.end.offset)
 	require.NoError(t, manifest.Commit(makeReplacement(1, 20, "second"), makeReplacement(2, 20, "second")))
-	for offset := range int(manifest.size) {
+	for offset := range int(manifest.end.offset) {
 		data := fileSystem.ReadFile(testPath)
 		data[offset] ^= 0x10
 		_, err := decodeFile(data, removalSet{})
 		require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
 		if offset >= lastFrameOffset {
-			checkpoints, err := decodeFile(data[:manifest.size], removalSet{})
+			checkpoints, err := decodeFile(data[:manifest.end.offset], removalSet{})
 			require.NoError(t, err)
 			require.Len(t, checkpoints, 1)
 			require.Equal(t, "first", string(checkpoints[0].Metadata))
 		}
 	}
+}
+
+func TestFrameOfAnEarlierFileIsNotApplied(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	var contents [2][]byte
+	var frameOffset int64
+	for round := range uint64(2) {
+		require.NoError(t, manifest.Commit(makeReplacement(1, 10+20*round, ""), makeReplacement(2, 10+20*round, "")))
+		require.NoError(t, manifest.Rewrite())
+		frameOffset = manifest.end.offset
+		require.NoError(t, manifest.Commit(makeReplacement(1, 20+20*round, "")))
+		contents[round] = fileSystem.ReadFile(testPath)
+	}
+	require.Len(t, contents[1], len(contents[0]))
+	copy(contents[1][frameOffset:], contents[0][frameOffset:])
+	_, err := decodeFile(contents[1], removalSet{})
+	require.ErrorIs(t, err, table.ErrCorruption)
 }
 
 func TestFailedSyncStopsCommits(t *testing.T) {
@@ -107,16 +124,16 @@ func TestFailedSyncStopsCommits(t *testing.T) {
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
-	frame, err := encodeFrame(nil, 0)
+	frame, err := encodeFrame(nil, framePosition{})
 	require.NoError(t, err)
 	frame[4]++
 	binary.LittleEndian.PutUint32(frame[28:], crc32.Checksum(frame[:28], checksumTable))
 	_, err = decodeFile(frame, removalSet{})
-	require.ErrorContains(t, err, "format version 2 is not supported")
+	require.ErrorContains(t, err, "format version 3 is not supported")
 }
 
 func FuzzDecode(f *testing.F) {
-	frame, err := encodeFrame([]*manifestpb.Change{makeReplacement(1, 10, "metadata", 5)}, 0)
+	frame, err := encodeFrame([]*manifestpb.Change{makeReplacement(1, 10, "metadata", 5)}, framePosition{})
 	require.NoError(f, err)
 	f.Add(frame)
 	f.Add(frame[frameHeaderBytes:])

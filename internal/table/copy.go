@@ -46,7 +46,7 @@ func (writer *Writer) AddBlock(whole WholeBlock) error {
 	reference, handle := cursor.bulkReference, decodeBlockHandle(cursor.bulkReference.Value)
 	start, offset := writer.beginBlock()
 	writer.pending = append(writer.pending, cursor.bulkReader.getStoredBlock(handle)[:handle.length-checksumBytes]...)
-	writer.pending = appendChecksum(writer.pending, start, offset)
+	writer.pending = appendChecksum(writer.pending, start, writer.id.getChecksumSeed(offset))
 	var valueBuffer [512]byte
 	reference.Value = append(blockHandle{offset, handle.length}.appendTo(valueBuffer[:0]), reference.Value[blockHandleBytes:]...)
 	writer.addReference(0, &reference)

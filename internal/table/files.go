@@ -19,6 +19,19 @@ const fileSuffix = ".table"
 // Number identifies a table file within its directory.
 type Number uint64
 
+// ID distinguishes a table from every other that had its number or its file. It is zero in format version 1.
+type ID uint64
+
+// MakeID returns the ID of a table, given a random number that the process drew at its start. The IDs of one
+// process differ in the 32 bits that seed checksums, so a block that remains from a recycled file never verifies.
+func MakeID(processSalt uint64, number Number) ID {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return ID(processSalt + uint64(number)*oddMultiplier)
+}
+
+// getChecksumSeed binds a block's checksum to its table and its offset.
+func (id ID) getChecksumSeed(offset int64) uint32 { return uint32(id) ^ uint32(offset) }
+
 // GetFileName returns the name of the table's file.
 func (number Number) GetFileName() string { return fmt.Sprintf("%08d%s", uint64(number), fileSuffix) }
 

@@ -23,8 +23,33 @@ type Properties struct {
 	EntryCount       uint64
 	// RawBytes is the length of all keys and values.
 	RawBytes uint64
+	// Deletes is empty in format version 1.
+	Deletes DeleteSummary
 	// Samples are entries at equal distances in raw bytes, in order, starting with the first.
 	Samples []Sample
+}
+
+// DeleteSummary describes a set of point deletes.
+type DeleteSummary struct {
+	Count                      uint64
+	MinTimestamp, MaxTimestamp hlc.Timestamp
+}
+
+// AddDelete counts one point delete.
+func (summary *DeleteSummary) AddDelete(timestamp hlc.Timestamp) {
+	if summary.Count++; summary.Count == 1 || timestamp < summary.MinTimestamp {
+		summary.MinTimestamp = timestamp
+	}
+	summary.MaxTimestamp = max(summary.MaxTimestamp, timestamp)
+}
+
+// EstimateCount returns how many of the deletes are at or below timestamp, if they are evenly spaced.
+func (summary *DeleteSummary) EstimateCount(timestamp hlc.Timestamp) float64 {
+	if timestamp < summary.MinTimestamp {
+		return 0
+	}
+	elapsed, duration := min(timestamp, summary.MaxTimestamp)-summary.MinTimestamp, summary.MaxTimestamp-summary.MinTimestamp
+	return float64(summary.Count) * (float64(elapsed) + 1) / (float64(duration) + 1)
 }
 
 // Sample identifies one entry of a table.
@@ -59,6 +84,7 @@ func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
 		panic("table entries are out of order")
 	}
 	if entry.IsDelete {
+		collector.Deletes.AddDelete(entry.Timestamp)
 		collector.GarbageTimestamp = min(collector.GarbageTimestamp, entry.Timestamp)
 	}
 	collector.lastTimestamp = entry.Timestamp

@@ -24,7 +24,7 @@ func newTestStore(cacheBytes int64) (*Store, *memfs.FS) {
 }
 
 func writeTable(t testing.TB, store *Store, number Number, entries []Entry) *Table {
-	writer, err := store.CreateTable(number, []Compression{CompressionSmall, CompressionFast}[number%2])
+	writer, err := store.CreateTable(number, MakeID(0, number), []Compression{CompressionSmall, CompressionFast}[number%2])
 	require.NoError(t, err)
 	for index := range entries {
 		if err := writer.Add(&entries[index]); err != nil {
@@ -199,12 +199,12 @@ func FuzzTable(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data, index []byte, height uint8) {
 		contents := appendStoredBlock(nil, data, 0, CompressionFast)
 		end := footer{samples: blockHandle{0, int64(len(contents))}, height: int(height % 4)}
-		contents = appendStoredBlock(contents, index, end.samples.length, CompressionFast)
+		contents = appendStoredBlock(contents, index, uint32(end.samples.length), CompressionFast)
 		end.root = blockHandle{end.samples.length, int64(len(contents)) - end.samples.length}
 		store, fileSystem := newTestStore(1 << 20)
 		file, err := fileSystem.Create(testPath)
 		require.NoError(t, err)
-		_, err = file.WriteAt(end.appendTo(contents, 1, &Properties{}), 0)
+		_, err = file.WriteAt(end.appendTo(contents, 1, 0, &Properties{}), 0)
 		require.NoError(t, err)
 		table, err := store.OpenTable(1)
 		for mode := ModeForward; mode <= ModeBulk && err == nil; mode++ {
@@ -241,5 +241,43 @@ func TestCursorHoldsALargeBlockOnceAndDropsItWhenClosed(t *testing.T) {
 		require.True(t, bytes.Equal(expected, append(first, rest...)), "mode %d", mode)
 		require.LessOrEqual(t, max(cap(cursor.reader.window), cap(cursor.bulkReader.window)), maxReusedBytes)
 		require.Nil(t, cursor.bulkBlock)
+	}
+}
+
+func TestBlockOfThePreviousTableInAFileIsDetected(t *testing.T) {
+	for name, ids := range map[string][2]ID{"by its checksum": {MakeID(7, 1), MakeID(7, 2)}, "by the index, without IDs": {}} {
+		t.Run(name, func(t *testing.T) {
+			store, fileSystem := newTestStore(0)
+			random := rand.NewChaCha8([32]byte{})
+			var contents [2][]byte
+			var table *Table
+			for round, id := range ids {
+				writer, err := store.CreateTable(1, id, CompressionFast)
+				require.NoError(t, err)
+				for _, entry := range makeSequentialEntries(40, 6000) {
+					_, _ = random.Read(entry.Value)
+					if id == 0 {
+						entry.Timestamp += hlc.Timestamp(round)
+					}
+					require.NoError(t, writer.Add(&entry))
+				}
+				store.Close()
+				table, err = writer.Finish()
+				require.NoError(t, err)
+				contents[round] = fileSystem.ReadFile(testPath)
+			}
+			require.Equal(t, 40, table.root.getCount())
+			for index := range table.root.getCount() {
+				damaged, handle := fileSystem.Clone(), table.root.getChildHandle(index)
+				file, err := damaged.Open(testPath)
+				require.NoError(t, err)
+				previous := contents[0][handle.offset:][:handle.length]
+				_, err = decodeStoredBlock(nil, previous, ids[0].getChecksumSeed(handle.offset))
+				require.NoError(t, err, "both tables must have a block at offset %d", handle.offset)
+				_, err = file.WriteAt(previous, handle.offset)
+				require.NoError(t, err)
+				require.ErrorIs(t, readWholeTable(NewStore(Options{FS: damaged, Directory: "/"}), 1), ErrCorruption, "block %d", index)
+			}
+		})
 	}
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 
 	"github.com/wilvane/tidemark/internal/env"
@@ -55,6 +56,7 @@ type Writer struct {
 	*writerBuffers
 	store         *Store
 	number        Number
+	id            ID
 	file          env.File
 	collector     propertyCollector
 	height        int
@@ -69,32 +71,35 @@ type Writer struct {
 }
 
 // CreateTable starts a table. The caller ends it with Finish or Abort.
-func (store *Store) CreateTable(number Number, compression Compression) (*Writer, error) {
+func (store *Store) CreateTable(number Number, id ID, compression Compression) (*Writer, error) {
 	file, err := store.files.fs.Create(store.files.getPath(number))
 	if err != nil {
 		return nil, fmt.Errorf("create table %d: %w", number, err)
 	}
-	return store.newWriter(number, file, compression), nil
+	return store.newWriter(number, id, file, compression), nil
 }
 
 // OverwriteTable is CreateTable in the file of an obsolete table, which must not be open.
-func (store *Store) OverwriteTable(obsolete, number Number, compression Compression) (*Writer, error) {
+func (store *Store) OverwriteTable(obsolete, number Number, id ID, compression Compression) (*Writer, error) {
 	files := &store.files
 	var file env.File
 	err := files.fs.Rename(files.getPath(obsolete), files.getPath(number))
-	if err == nil {
+	if errors.Is(err, fs.ErrNotExist) { // Something else has deleted the obsolete table.
+		return store.CreateTable(number, id, compression)
+	} else if err == nil {
 		file, err = files.fs.Open(files.getPath(number))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("create table %d from table %d: %w", number, obsolete, err)
 	}
-	writer := store.newWriter(number, file, compression)
+	writer := store.newWriter(number, id, file, compression)
 	writer.isOverwriting = true
 	return writer, nil
 }
 
-func (store *Store) newWriter(number Number, file env.File, compression Compression) *Writer {
-	return &Writer{writerBuffers: writerBufferPool.Get().(*writerBuffers), store: store, number: number, file: file, compression: compression}
+func (store *Store) newWriter(number Number, id ID, file env.File, compression Compression) *Writer {
+	buffers := writerBufferPool.Get().(*writerBuffers)
+	return &Writer{writerBuffers: buffers, store: store, number: number, id: id, file: file, compression: compression}
 }
 
 // Add appends entry, which must sort after the previous one.
@@ -143,7 +148,7 @@ func (writer *Writer) beginBlock() (start int, offset int64) {
 
 func (writer *Writer) storeBlock(records []byte) blockHandle {
 	start, offset := writer.beginBlock()
-	writer.pending = appendStoredBlock(writer.pending, records, offset, writer.compression)
+	writer.pending = appendStoredBlock(writer.pending, records, writer.id.getChecksumSeed(offset), writer.compression)
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
 
@@ -203,7 +208,7 @@ func (writer *Writer) writeEnd() {
 		samples = (&Entry{Key: sample.Key, Timestamp: sample.Timestamp}).AppendRecord(samples)
 	}
 	end := footer{root: writer.storeBlock(writer.levels[writer.height].records), samples: writer.storeBlock(samples), height: writer.height}
-	writer.pending = end.appendTo(writer.pending, writer.number, &writer.collector.Properties)
+	writer.pending = end.appendTo(writer.pending, writer.number, writer.id, &writer.collector.Properties)
 	for len(writer.pending) > 0 {
 		writer.writePending()
 	}

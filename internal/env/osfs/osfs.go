@@ -88,7 +88,7 @@ func (fileSystem) GetDiskUsage(directory string) (env.DiskUsage, error) {
 	if err := unix.Statfs(directory, &status); err != nil {
 		return env.DiskUsage{}, &fs.PathError{Op: "statfs", Path: directory, Err: err}
 	}
-	blockBytes := uint64(status.Bsize)
+	blockBytes := uint64(status.Frsize) // The unit of the block counts. Bsize is the preferred I/O size.
 	return env.DiskUsage{TotalBytes: status.Blocks * blockBytes, AvailableBytes: status.Bavail * blockBytes}, nil
 }
 

@@ -313,7 +313,9 @@ type Table struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
 	// The GC threshold that the table was written with.
-	GcThreshold   uint64 `protobuf:"fixed64,2,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+	GcThreshold uint64 `protobuf:"fixed64,2,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
+	// The ID in the table's footer, or zero for a table of format version 1. Numbers are reused; IDs are not.
+	Id            uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +360,13 @@ func (x *Table) GetNumber() uint64 {
 func (x *Table) GetGcThreshold() uint64 {
 	if x != nil {
 		return x.GcThreshold
+	}
+	return 0
+}
+
+func (x *Table) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -457,10 +466,11 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x06tables\x18\t \x03(\v2\x18.tidemark.manifest.TableR\x06tables\x12N\n" +
 	"\x11tombstone_batches\x18\n" +
 	" \x03(\v2!.tidemark.manifest.TombstoneBatchR\x10tombstoneBatches\x12#\n" +
-	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\"B\n" +
+	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\"R\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
-	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\"~\n" +
+	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\"~\n" +
 	"\x0eTombstoneBatch\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\x12\x1d\n" +
 	"\n" +
