@@ -303,7 +303,9 @@ type ReplicaStatus struct {
 	// How long the replica takes to apply a committed entry, or zero if that is less than a second.
 	LagNanoseconds uint64 `protobuf:"varint,9,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
 	// Changes when the replica starts, and when it votes in a recovery election.
-	Incarnation   uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Why the replica, which is the leader, would refuse a put now. Normally empty.
+	PutRefusal    string `protobuf:"bytes,11,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,9 +410,16 @@ func (x *ReplicaStatus) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetPutRefusal() string {
+	if x != nil {
+		return x.PutRefusal
+	}
+	return ""
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If unset, only the shards that are unavailable or under-replicated are listed.
+	// If unset, only the shards that have a problem are listed.
 	IncludeHealthyShards bool `protobuf:"varint,1,opt,name=include_healthy_shards,json=includeHealthyShards,proto3" json:"include_healthy_shards,omitempty"`
 	IncludeCounters      bool `protobuf:"varint,2,opt,name=include_counters,json=includeCounters,proto3" json:"include_counters,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -476,7 +485,11 @@ type ClusterStatus struct {
 	Nodes                     []*NodeStatus  `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards                    []*ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The node that collected the status. During a partition, other nodes see it differently.
-	NodeId        uint32 `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint32 `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The available shards that refuse puts.
+	PutRefusingShardCount uint32 `protobuf:"varint,11,opt,name=put_refusing_shard_count,json=putRefusingShardCount,proto3" json:"put_refusing_shard_count,omitempty"`
+	// Why the cluster tolerates fewer failures than usual even when every node runs.
+	Warnings      []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +594,20 @@ func (x *ClusterStatus) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetPutRefusingShardCount() uint32 {
+	if x != nil {
+		return x.PutRefusingShardCount
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type ShardStatus struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Route                 *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -604,8 +631,10 @@ type ShardStatus struct {
 	LaggingNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// Set with needs_recovery. Pass it to Recover to accept the missing voters and the losses above.
 	RecoveryPermit *RecoveryPermit `protobuf:"bytes,12,opt,name=recovery_permit,json=recoveryPermit,proto3" json:"recovery_permit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the shard refuses puts although it is available. Normally empty.
+	PutRefusal    string `protobuf:"bytes,13,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -720,6 +749,13 @@ func (x *ShardStatus) GetRecoveryPermit() *RecoveryPermit {
 		return x.RecoveryPermit
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetPutRefusal() string {
+	if x != nil {
+		return x.PutRefusal
+	}
+	return ""
 }
 
 type VerifyRequest struct {
@@ -851,9 +887,11 @@ type ReplicaDigest struct {
 	// Why the replica has no digest. If set, the fields below are unset.
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Covers the key, value and timestamp of every visible row.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	RowCount      uint64 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	ByteCount     uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	Hash      []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	RowCount  uint64 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	ByteCount uint64 `protobuf:"varint,5,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// Set only between nodes: the digest ends before this key, and another request continues it.
+	ResumeKey     []byte `protobuf:"bytes,6,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +959,13 @@ func (x *ReplicaDigest) GetByteCount() uint64 {
 		return x.ByteCount
 	}
 	return 0
+}
+
+func (x *ReplicaDigest) GetResumeKey() []byte {
+	if x != nil {
+		return x.ResumeKey
+	}
+	return nil
 }
 
 // RecoveryPermit describes a shard's replicas at one moment. It permits one election among them, and is
@@ -1534,7 +1579,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xf4\x02\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x95\x03\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1548,10 +1593,12 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\rhas_lost_data\x18\b \x01(\bR\vhasLostData\x12'\n" +
 	"\x0flag_nanoseconds\x18\t \x01(\x04R\x0elagNanoseconds\x12 \n" +
 	"\vincarnation\x18\n" +
-	" \x01(\x06R\vincarnation\"z\n" +
+	" \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vput_refusal\x18\v \x01(\tR\n" +
+	"putRefusal\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
-	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xd5\x03\n" +
+	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xaa\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1565,7 +1612,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.tidemark.v1.NodeStatusR\x05nodes\x120\n" +
 	"\x06shards\x18\t \x03(\v2\x18.tidemark.v1.ShardStatusR\x06shards\x12\x17\n" +
 	"\anode_id\x18\n" +
-	" \x01(\rR\x06nodeId\"\x9a\x04\n" +
+	" \x01(\rR\x06nodeId\x127\n" +
+	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\"\xbb\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1579,7 +1628,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x12data_loss_node_ids\x18\n" +
 	" \x03(\rR\x0fdataLossNodeIds\x12(\n" +
 	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\x12D\n" +
-	"\x0frecovery_permit\x18\f \x01(\v2\x1b.tidemark.v1.RecoveryPermitR\x0erecoveryPermit\"]\n" +
+	"\x0frecovery_permit\x18\f \x01(\v2\x1b.tidemark.v1.RecoveryPermitR\x0erecoveryPermit\x12\x1f\n" +
+	"\vput_refusal\x18\r \x01(\tR\n" +
+	"putRefusal\"]\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb4\x01\n" +
@@ -1587,14 +1638,16 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x06R\rreadTimestamp\x126\n" +
-	"\breplicas\x18\x04 \x03(\v2\x1a.tidemark.v1.ReplicaDigestR\breplicas\"\xa2\x01\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1a.tidemark.v1.ReplicaDigestR\breplicas\"\xc1\x01\n" +
 	"\rReplicaDigest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x05 \x01(\x04R\tbyteCount\"e\n" +
+	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x12\x1d\n" +
+	"\n" +
+	"resume_key\x18\x06 \x01(\fR\tresumeKey\"e\n" +
 	"\x0eRecoveryPermit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.tidemark.v1.RecoveryReplicaR\breplicas\"v\n" +

@@ -57,7 +57,8 @@ const (
 	TaskApply                       // Applying committed entries.
 	TaskRead                        // Gets and scans.
 	TaskFlush                       // Checkpoints and snapshot installation.
-	TaskBackground                  // Compaction, snapshot streaming and digests.
+	TaskBackground                  // The node's own maintenance, above all compaction. No request adds to it.
+	TaskInspect                     // Digests and size estimates that requests ask for. Each task does a bounded amount of work.
 	TaskClassCount
 )
 

@@ -120,6 +120,7 @@ func (record *lossRecord) takeContents() *storepb.DataLoss {
 // recordNodeLoss durably marks every shard. It blocks, so only Open may call it.
 func (store *Store) recordNodeLoss(cause error) error {
 	store.options.Logger.Error("this node has lost data, which it fetches from its peers", "error", cause)
+	store.stats.CorruptReplicas++
 	store.loss.hasLoss = true
 	clear(store.loss.completeShards)
 	return store.loss.file.WriteMessage(store.loss.takeContents())
@@ -180,7 +181,7 @@ func (store *Store) saveLossRecord() {
 func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	options := store.options
 	engineOptions := lsm.Options{
-		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"),
+		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"), Random: options.Random,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {
@@ -189,7 +190,6 @@ func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	if hasPeers, peerErr := options.HasPeers(); peerErr != nil || !hasPeers {
 		return nil, errors.Join(fmt.Errorf("%w; node %d knows no peer to copy its data from", err, options.NodeID), peerErr)
 	}
-	store.stats.CorruptReplicas++
 	if err := store.recordNodeLoss(err); err != nil {
 		return nil, err
 	}

@@ -205,7 +205,11 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
 	}
 	for local := range store.listShards() {
-		if local.replica == nil || local.replica.GetLogGroup().HasLostEntries() {
+		if local.replica == nil {
+			store.markShardLoss(local.id)
+		} else if local.replica.GetLogGroup().HasLostEntries() {
+			store.options.Logger.Error("the log lacks the entries after the replica's checkpoint", "shard", local.id)
+			store.stats.CorruptReplicas++
 			store.markShardLoss(local.id)
 		}
 	}

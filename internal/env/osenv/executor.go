@@ -36,6 +36,7 @@ func NewExecutor() *Executor {
 		env.TaskRead:       max(4*coreCount, 16), // Cold reads block on the disk.
 		env.TaskFlush:      max(coreCount, 8),    // Concurrent checkpoints share a manifest sync.
 		env.TaskBackground: max(coreCount, 4),
+		env.TaskInspect:    max(coreCount/2, 2),
 	}
 	executor := &Executor{}
 	for class, workerCount := range workerCounts {
