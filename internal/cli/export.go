@@ -47,6 +47,7 @@ type exportLine struct {
 
 type exportHeader struct {
 	Version       int    `json:"version"`
+	ClusterID     uint64 `json:"cluster_id,string,omitzero"`
 	ReadTimestamp uint64 `json:"read_timestamp,string"`
 	// An empty bound means none.
 	StartHex string `json:"start_hex"`
@@ -80,6 +81,7 @@ func encodeExactly(data []byte) (text, exactHex *string) {
 type exporter struct {
 	app       *app
 	cluster   *client.Client
+	clusterID uint64
 	output    *bufio.Writer
 	header    *exportHeader
 	remaining keyspan.Span
@@ -130,6 +132,11 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if export.cluster, err = app.dialClient(ctx); err != nil {
 		return err
 	}
+	routes, err := export.cluster.GetRoutes(ctx)
+	if err != nil {
+		return err
+	}
+	export.clusterID = routes.ClusterId
 	var file *os.File
 	if flags.isResumed {
 		if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
@@ -179,7 +186,7 @@ func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timesta
 	page, err := export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: timestamp, Limit: 1})
 	export.header = &exportHeader{
 		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
-		StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
+		ClusterID: export.clusterID, StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
 	}
 	return err
 }
@@ -221,7 +228,9 @@ func (export *exporter) loadProgress(file *os.File, timestamp uint64) error {
 func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp uint64) error {
 	switch {
 	case export.header == nil:
-		export.header = line.Header
+		if export.header = line.Header; line.Header.ClusterID != export.clusterID {
+			return fmt.Errorf("the file is an export of cluster %d, but --endpoints name cluster %d", line.Header.ClusterID, export.clusterID)
+		}
 		stored, err := line.Header.getSpan()
 		if err == nil && (!stored.Equal(span) || timestamp != 0 && timestamp != line.Header.ReadTimestamp) {
 			err = fmt.Errorf("the file is an export of %s at %d, which differs from the flags", export.app.formatSpan(stored), line.Header.ReadTimestamp)
@@ -347,6 +356,9 @@ func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error 
 
 func (export *exporter) printSummary(isOnStdout bool) error {
 	summary := fmt.Sprintf("Exported %s at %s.", formatCount(export.rowCount, "row"), formatTimestamp(export.header.ReadTimestamp))
+	if export.isComplete {
+		summary = "The file was already complete. " + summary
+	}
 	if isOnStdout {
 		export.app.printProgress("%s", summary)
 		return nil

@@ -69,7 +69,7 @@ func TestExportAndImport(t *testing.T) {
 		require.Equal(t, importCounts{ExistingCount: 2, PurgedCount: 1}, runJSON[importCounts](runner, "import", rowsOnly))
 		foreign := writeTestFile(t, `{"key": "a/foreign", "value": "1"}`)
 		require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--exported-at", first.CommitTimestamp))
-		require.Equal(t, importCounts{ImportedCount: 1}, runJSON[importCounts](runner, "import", foreign))
+		require.Equal(t, importCounts{ImportedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--restore-purged"))
 	})
 
 	t.Run("repeated keys keep the order of the file", func(t *testing.T) {
@@ -118,7 +118,7 @@ func TestExportAndImport(t *testing.T) {
 			`"value" is missing`: `{"key": "k"}`,
 			"key has 0 bytes":    `{"key": "", "value": ""}`,
 			`"op"`:               `{"op": "put", "key": "k", "value": ""}`,
-			"before 2020":        `{"key": "k", "value": "", "timestamp": "1700000000"}`,
+			"the unit is":        `{"key": "k", "value": "", "timestamp": "1700000000"}`,
 			"has version 2":      `{"tidemark_export": {"version": 2}}`,
 		} {
 			stderr := runner.requireExit(exitInvalidInput, "import", writeTestFile(t, "\n"+line)).stderr

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wilvane/tidemark/client"
+)
+
+// A chunk of rows is written concurrently, while the next is read.
+const (
+	maxChunkRowCount = 4096
+	maxChunkBytes    = 8 << 20
+)
+
+func (load *importer) addRow(row client.Row) {
+	if load.rowCount++; load.rowCount <= load.flags.skipCount {
+		load.counts.SkippedCount++
+		return
+	}
+	// A repeated key starts a new chunk, so that its rows are written in the file's order.
+	if len(load.chunk) == maxChunkRowCount || load.chunkBytes >= maxChunkBytes || load.chunkKeys[string(row.Key)] {
+		load.sendChunk()
+	}
+	load.chunk, load.chunkKeys[string(row.Key)] = append(load.chunk, row), true
+	load.chunkBytes += len(row.Key) + len(row.Value)
+}
+
+// startCalls starts one call for each row, and returns a function that waits for their results.
+func startCalls(rows []client.Row, start func(row client.Row, done func(error))) (waitForResults func() []error) {
+	results := make([]error, len(rows))
+	var group sync.WaitGroup
+	group.Add(len(rows))
+	for index, row := range rows {
+		start(row, func(err error) {
+			results[index] = err
+			group.Done()
+		})
+	}
+	return func() []error {
+		group.Wait()
+		return results
+	}
+}
+
+// sendChunk waits for the chunk in flight, and then starts to write the rows that were read since.
+func (load *importer) sendChunk() {
+	if load.finishChunk(); load.failure != nil || len(load.chunk) == 0 {
+		return
+	}
+	var counts importCounts
+	rows := load.chunk
+	load.chunk, load.chunkBytes = nil, 0
+	clear(load.chunkKeys)
+	if !load.flags.restoresPurged {
+		if rows, load.failure = load.removePurgedRows(rows, &counts); load.failure != nil {
+			return
+		}
+	}
+	var batch client.Batch
+	waitForResults := startCalls(rows, func(row client.Row, done func(error)) {
+		batch.Reset()
+		if batch.Put(row.Key, row.Value); !load.flags.overwritesRows {
+			batch.RequireAbsent(row.Key)
+		}
+		if !load.flags.restoresPurged {
+			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
+		}
+		load.cluster.WriteAsync(load.ctx, &batch, func(_ client.WriteResult, err error) { done(err) })
+	})
+	load.waitForChunk = func() (importCounts, error) {
+		for index, result := range waitForResults() {
+			if err := load.countResult(rows[index], result, &counts); err != nil {
+				return importCounts{}, err
+			}
+		}
+		return counts, nil
+	}
+}
+
+// removePurgedRows returns the rows that no receipt excludes, and counts the others.
+func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) ([]client.Row, error) {
+	if err := load.purges.refreshReceipts(load.ctx); err != nil {
+		return nil, err
+	}
+	byVerdict := map[purgeVerdict][]client.Row{}
+	for _, row := range rows {
+		verdict := load.purges.classifyRow(row)
+		byVerdict[verdict] = append(byVerdict[verdict], row)
+	}
+	counts.PurgedCount += uint64(len(byVerdict[purged]))
+	ambiguous := byVerdict[possiblyPurged]
+	if load.flags.skipsPurged {
+		counts.PurgedCount += uint64(len(ambiguous))
+		return byVerdict[notPurged], nil
+	}
+	// A row that exists and is not overwritten needs no decision.
+	counts.ExistingCount += uint64(len(ambiguous))
+	waitForResults := startCalls(ambiguous, func(row client.Row, done func(error)) {
+		load.cluster.GetAsync(load.ctx, row.Key, client.ReadOptions{}, func(result client.GetResult, err error) {
+			if err == nil && (!result.Found || load.flags.overwritesRows) {
+				err = load.purges.makeAmbiguityError(row)
+			}
+			done(err)
+		})
+	})
+	return byVerdict[notPurged], cmp.Or(waitForResults()...)
+}
+
+// countResult counts the result of a row's write, or returns the error that ends the import.
+func (load *importer) countResult(row client.Row, result error, counts *importCounts) error {
+	failure, _ := errors.AsType[*client.Error](result)
+	switch {
+	case result == nil:
+		counts.ImportedCount++
+	case !errors.Is(result, client.ErrPreconditionFailed):
+		return result
+	case !load.flags.overwritesRows && failure.Timestamp != 0:
+		counts.ExistingCount++
+	case load.flags.skipsPurged || load.purges.getComparableTimestamp(row) != 0:
+		counts.PurgedCount++
+	default:
+		return load.purges.makeAmbiguityError(row)
+	}
+	return nil
+}
+
+func (load *importer) finishChunk() {
+	if load.waitForChunk == nil {
+		return
+	}
+	counts, err := load.waitForChunk()
+	load.waitForChunk, load.failure = nil, cmp.Or(load.failure, err)
+	load.counts.ImportedCount += counts.ImportedCount
+	load.counts.ExistingCount += counts.ExistingCount
+	load.counts.PurgedCount += counts.PurgedCount
+	if time.Since(load.printTime) >= progressInterval {
+		load.printTime = time.Now()
+		load.app.printProgress("The first %d rows are done, %d of them imported.", load.counts.getTotal(), load.counts.ImportedCount)
+	}
+}

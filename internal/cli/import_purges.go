@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+const (
+	// The shards check each row against the purges within the history. Refreshing the receipts
+	// covers those that leave the history during a long import.
+	receiptRefreshInterval = 250 * time.Millisecond
+	// A refresh lists again the purges of this period, because receipts are not published in commit order.
+	receiptRefreshOverlap = time.Minute
+)
+
+// purgeVerdict says whether a purge after the export has removed a row.
+type purgeVerdict uint8
+
+const (
+	notPurged purgeVerdict = iota
+	purged
+	// possiblyPurged means that a purge covers the row's key, and nothing orders the two.
+	possiblyPurged
+)
+
+// purgeFilter applies the rule to exported rows, with the receipts as its tombstones.
+type purgeFilter struct {
+	app    *app
+	purges pb.PurgesClient
+	span   keyspan.Span
+	// exportTimestamp is when the rows existed, on this cluster's timeline. It is zero if that is unknown.
+	exportTimestamp hlc.Timestamp
+	// foreignTimestamp is the time of an export by another cluster's clocks. It can exclude a row, but never admit one.
+	foreignTimestamp hlc.Timestamp
+	receipts         listedReceipts
+}
+
+type listedReceipts struct {
+	index *tombstone.Index
+	// listedThrough is the highest commit timestamp in index.
+	listedThrough, expiredThrough hlc.Timestamp
+	refreshTime                   time.Time
+}
+
+// includeKey widens the filter if key is outside the export's span, as in an edited file.
+func (filter *purgeFilter) includeKey(key []byte) {
+	if !filter.span.ContainsKey(key) {
+		filter.span, filter.receipts = keyspan.Span{}, listedReceipts{}
+	}
+}
+
+// getComparableTimestamp returns the row's timestamp on this cluster's timeline, or zero if it has none.
+func (filter *purgeFilter) getComparableTimestamp(row client.Row) hlc.Timestamp {
+	return min(row.Timestamp, filter.exportTimestamp)
+}
+
+func (filter *purgeFilter) classifyRow(row client.Row) purgeVerdict {
+	index, exportTimestamp := filter.receipts.index, cmp.Or(filter.exportTimestamp, filter.foreignTimestamp)
+	if !index.IsCoveredAfter(row.Key, filter.getComparableTimestamp(row), filter.exportTimestamp) {
+		return notPurged
+	}
+	latestPossible := min(cmp.Or(row.Timestamp, hlc.MaxTimestamp), cmp.Or(exportTimestamp, hlc.MaxTimestamp))
+	if index.IsCoveredAfter(row.Key, latestPossible, exportTimestamp) {
+		return purged
+	}
+	return possiblyPurged
+}
+
+func (filter *purgeFilter) makeAmbiguityError(row client.Row) error {
+	reason := "the row has no timestamp to compare with the purge's cutoff; add timestamps to the file"
+	switch {
+	case filter.exportTimestamp != 0:
+	case filter.foreignTimestamp != 0:
+		reason = fmt.Sprintf("the export does not name this cluster, so only clocks can order the two; if the clocks agreed, pass --exported-at %d",
+			filter.foreignTimestamp)
+	default:
+		reason = "the file does not say whether it is older than the purge; pass --exported-at with the time at which it was made"
+	}
+	return newInputError("a purge covers the key %.80s, and %s, or pass --skip-purged to leave out such rows, or --restore-purged to load all",
+		filter.app.formatData(row.Key), reason)
+}
+
+// refreshReceipts lists the new receipts if they are due, and fails if any that matter have expired.
+func (filter *purgeFilter) refreshReceipts(ctx context.Context) error {
+	if time.Since(filter.receipts.refreshTime) >= receiptRefreshInterval {
+		if err := filter.listReceipts(ctx); err != nil {
+			return fmt.Errorf("list the purges since the export: %w", err)
+		}
+	}
+	if filter.exportTimestamp < filter.receipts.expiredThrough {
+		return newInputError("receipts have expired through %s, and the rows are not known to be newer, so purged rows cannot be recognized; "+
+			"pass --exported-at if the file was made later, or --restore-purged to load all rows", formatTime(uint64(filter.receipts.expiredThrough)))
+	}
+	return nil
+}
+
+func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
+	if filter.purges == nil {
+		if filter.purges, err = filter.app.connectPurges(); err != nil {
+			return err
+		}
+	}
+	receipts := &filter.receipts
+	isFirst := receipts.refreshTime.IsZero()
+	request := &pb.ListPurgesRequest{
+		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: isFirst,
+		CommittedAfter: uint64(max(filter.exportTimestamp, receipts.listedThrough.Add(-receiptRefreshOverlap))),
+	}
+	var tombstones []tombstone.Tombstone
+	for page, err := range filter.app.listPurgePages(ctx, filter.purges, request) {
+		if err != nil {
+			return err
+		}
+		if isFirst { // Receipts that expire later are in the index by then.
+			receipts.expiredThrough = hlc.Timestamp(page.ExpiredThrough)
+		}
+		for _, purge := range page.Purges {
+			receipts.listedThrough = max(receipts.listedThrough, hlc.Timestamp(purge.CommitTimestamp))
+			for _, span := range purge.Spans {
+				tombstones = append(tombstones, tombstone.Tombstone{
+					Span: span.GetKeySpan(), Cutoff: hlc.Timestamp(purge.Cutoff), Commit: hlc.Timestamp(purge.CommitTimestamp),
+				})
+			}
+		}
+	}
+	receipts.index, receipts.refreshTime = receipts.index.Insert(tombstones), time.Now()
+	return nil
+}
