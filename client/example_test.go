@@ -62,7 +62,26 @@ func ExampleClient_DeleteRange() {
 	// tenant 12 at the cutoff: true
 }
 
-// Purge a channel up to and including one message.
+// Purge a channel up to and including one message. The keys select the messages; a cutoff would also
+// remove the third, which was written before the edit of the second.
+func ExampleClient_DeleteRange_upToMessage() {
+	ctx, db := context.Background(), dialCluster()
+	defer db.Close()
+	for sequence, text := range []string{"first", "secnod", "third"} {
+		requireValue(db.Put(ctx, tuple.MustPack(5, "general", sequence), []byte(text)))
+	}
+	requireValue(db.Put(ctx, tuple.MustPack(5, "general", 1), []byte("second")))
+
+	channel := client.NewSpan(tuple.GetSpan(tuple.MustPack(5, "general")))
+	requireValue(db.DeleteRange(ctx, client.NewSpan(channel.Start, tuple.MustPack(5, "general", 2))))
+
+	for row, err := range db.Scan(ctx, channel, client.ScanOptions{}).All() {
+		fmt.Println(string(requireValue(row, err).Value))
+	}
+	// Output: third
+}
+
+// Purge the rows that were last written at or before one write.
 func ExampleBatch_SetCutoff() {
 	ctx, db := context.Background(), dialCluster()
 	defer db.Close()

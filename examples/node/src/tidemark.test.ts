@@ -39,7 +39,7 @@ async function listKeys(readTimestamp?: string): Promise<string[]> {
   return actual;
 }
 
-test("the example prints the message after the cutoff", () => {
+test("the example prints the message after the purged ones", () => {
   const env = { ...process.env, TIDEMARK_ENDPOINTS: nodes[1].address };
   const output = execFileSync(process.execPath, [path.join(__dirname, "main.js")], { env, encoding: "utf8" });
   assert.deepEqual(output.trim().split("\n").slice(1), ["example/general/0000000002: at noon"]);
@@ -58,6 +58,15 @@ test("errors carry their code and name the parameter", async () => {
   await putAll();
   const key = Buffer.from("k/1");
   await assert.rejects(db.write({ mutations: [{ key }], precondition: { key, ifAbsent: true } }), { code: "PRECONDITION_FAILED" });
+});
+
+test("an invalid cutoff or name removes nothing", async () => {
+  await putAll();
+  for (const cutoff of [NaN, -1, 0, "", "0", "-1", "90d", "18446744073709551616", undefined]) {
+    await assert.rejects(db.write({ rangeDeletes: [span], cutoff }), { code: "INVALID_ARGUMENT" }, `cutoff ${cutoff}`);
+  }
+  await assert.rejects(db.write({ rangeDeletes: [span], purge: { name: "" } }), { code: "INVALID_ARGUMENT" });
+  assert.deepEqual(await listKeys(), keys);
 });
 
 test("calls continue after the connected node is killed", async () => {

@@ -11,17 +11,18 @@ import { parse } from "protobufjs";
 import type { ProtoGrpcType } from "./generated/kv";
 import type { Error__Output } from "./generated/tidemark/v1/Error";
 import type { GetResponse__Output } from "./generated/tidemark/v1/GetResponse";
-import type { GetTimestampResponse__Output } from "./generated/tidemark/v1/GetTimestampResponse";
 import type { KeyValueClient } from "./generated/tidemark/v1/KeyValue";
 import type { Row__Output } from "./generated/tidemark/v1/Row";
 import type { ScanRequest } from "./generated/tidemark/v1/ScanRequest";
 import type { ScanResponse__Output } from "./generated/tidemark/v1/ScanResponse";
+import type { Span } from "./generated/tidemark/v1/Span";
 import type { WriteRequest } from "./generated/tidemark/v1/WriteRequest";
 import type { WriteResponse__Output } from "./generated/tidemark/v1/WriteResponse";
 
 const MAX_MESSAGE_BYTES = 17 << 20;
 const CALL_TIMEOUT_MS = 30_000;
 const ATTEMPT_TIMEOUT_MS = 3_000;
+const CUTOFF_TIMEOUT_MS = 250;
 const BACKOFF_MS = 50;
 const RETRYABLE_CODES = new Set(["UNAVAILABLE", "OVERLOADED", "CONFLICT", "OUTCOME_UNKNOWN"]);
 
@@ -60,6 +61,13 @@ function convertError(error: grpc.ServiceError): TidemarkError {
   return new TidemarkError(code.replace("ERROR_CODE_", ""), message);
 }
 
+/** The encoder turns an invalid timestamp into zero, which selects the default: for a cutoff, every row. */
+function checkTimestamp(name: string, timestamp: unknown): void {
+  if (typeof timestamp !== "string" || !/^[1-9]\d{0,18}$/.test(timestamp)) {
+    throw new TidemarkError("INVALID_ARGUMENT", `${name} is "${timestamp}", expected Unix nanoseconds as a decimal string`);
+  }
+}
+
 type Attempt<Response> = (node: KeyValueClient, options: grpc.CallOptions, done: grpc.requestCallback<Response>) => void;
 
 export class Tidemark {
@@ -81,9 +89,14 @@ export class Tidemark {
   /** Applies a batch once. Every attempt has the same cutoff and, until an abort, the same ID. */
   async write(batch: Omit<WriteRequest, "id" | "lowestUnansweredSequence">): Promise<WriteResponse__Output> {
     let cutoff = batch.cutoff;
-    if (batch.rangeDeletes?.length && Number(cutoff ?? 0) === 0) {
-      const request = { spans: batch.rangeDeletes };
-      cutoff = (await this.retryCall<GetTimestampResponse__Output>((node, options, done) => node.getTimestamp(request, options, done))).timestamp;
+    if ("cutoff" in batch) {
+      checkTimestamp("cutoff", cutoff);
+    }
+    if (batch.purge && "name" in batch.purge && !batch.purge.name) {
+      throw new TidemarkError("INVALID_ARGUMENT", "purge.name is empty");
+    }
+    if (batch.rangeDeletes?.length) {
+      cutoff ??= await this.fixCutoff(batch.rangeDeletes);
     }
     const deadline = Date.now() + CALL_TIMEOUT_MS;
     for (;;) {
@@ -105,16 +118,40 @@ export class Tidemark {
 
   /** Returns the key's row, or null. Without readTimestamp, it sees every acknowledged write. */
   async getRow(key: Buffer, readTimestamp?: string): Promise<Row__Output | null> {
+    if (readTimestamp !== undefined) {
+      checkTimestamp("readTimestamp", readTimestamp);
+    }
     return (await this.retryCall<GetResponse__Output>((node, options, done) => node.get({ key, readTimestamp }, options, done))).row;
   }
 
   /** Yields the rows of every page, all at one timestamp. request.limit is the page size. */
   async *scanRows(request: ScanRequest): AsyncGenerator<Row__Output> {
+    if (request.readTimestamp !== undefined) {
+      checkTimestamp("readTimestamp", request.readTimestamp);
+    }
     while (request.span) {
       const page = await this.retryCall<ScanResponse__Output>((node, options, done) => node.scan(request, options, done));
       yield* page.rows;
       request = { ...request, span: page.remainingSpan, readTimestamp: page.readTimestamp };
     }
+  }
+
+  /** Sends one request to a node that has just answered. A retry would cover the writes sent meanwhile. */
+  private async fixCutoff(spans: Span[]): Promise<string> {
+    await this.retryCall<unknown>((node, options, done) => node.getRoutes({ span: spans[0] }, options, done));
+    const startTime = performance.now();
+    return new Promise((resolve, reject) =>
+      this.nodes[this.nodeIndex].getTimestamp({ spans }, { deadline: Date.now() + ATTEMPT_TIMEOUT_MS }, (error, response) => {
+        const failure = error && convertError(error);
+        if (failure && failure.code !== "OUTCOME_UNKNOWN") {
+          reject(failure);
+        } else if (!response || performance.now() - startTime > CUTOFF_TIMEOUT_MS) {
+          reject(new TidemarkError("CUTOFF_TIMEOUT", `the cutoff was not fixed within ${CUTOFF_TIMEOUT_MS} ms, so nothing was removed`));
+        } else {
+          resolve(response.timestamp);
+        }
+      }),
+    );
   }
 
   private async retryCall<Response>(attempt: Attempt<Response>, deadline = Date.now() + CALL_TIMEOUT_MS): Promise<Response> {
