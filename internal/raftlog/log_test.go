@@ -277,18 +277,6 @@ func TestGoldenSegmentOpens(t *testing.T) {
 	require.Equal(t, makeTag(11), harness.log.GetLowestTimestamp())
 }
 
-func TestFileWitnessOutlivesItsMapping(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "witness")
-	for round := range uint64(2) {
-		witness, err := OpenFileWitness(path)
-		require.NoError(t, err)
-		lineage, sequence := witness.Load()
-		require.Equal(t, [2]uint64{5 * round, 6 * round}, [2]uint64{lineage, sequence})
-		witness.Store(5, 6)
-		require.NoError(t, witness.Close())
-	}
-}
-
 // FuzzRecovery checks that no segment, even one with valid checksums, makes recovery panic.
 func FuzzRecovery(f *testing.F) {
 	golden, err := os.ReadFile(filepath.Join("testdata", "v1", goldenName))

@@ -185,7 +185,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		}
 	}
 	server.setStartupReason("it is reading its files")
-	if err := server.startNode(peerListener); err != nil {
+	if err := server.startNode(ctx, peerListener); err != nil {
 		return err
 	}
 	server.grpcServer = server.newGRPCServer()
@@ -216,7 +216,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 }
 
 // startNode recovers the node from its files. The loop does not run yet.
-func (server *Server) startNode(peerListener net.Listener) (err error) {
+func (server *Server) startNode(ctx context.Context, peerListener net.Listener) (err error) {
 	config, stored := &server.config, *server.identity.Load()
 	if server.loop, err = osenv.NewLoop(); err != nil {
 		return err
@@ -248,7 +248,7 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
 	}
 	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
-	if nodeConfig.Witness, err = server.openWitness(stored); err != nil {
+	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID), server.logger); err != nil {
 		return err
 	}
 	if len(stored.Founding) == 0 {
@@ -272,21 +272,6 @@ func (server *Server) startNode(peerListener net.Listener) (err error) {
 	}
 	stored.IsInitialized = true
 	return server.storeIdentity(stored)
-}
-
-// openWitness returns nil if the machine cannot hold a witness. A witness that exists but cannot
-// be updated is an error: it would later vouch for an old copy of the disk.
-func (server *Server) openWitness(stored nodeIdentity) (raftlog.Witness, error) {
-	path := raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID)
-	witness, err := raftlog.OpenFileWitness(path)
-	if err == nil {
-		return witness, nil
-	}
-	if info, statError := os.Lstat(path); statError == nil && info.Size() > 0 {
-		return nil, fmt.Errorf("%w; removing that file is safe", err)
-	}
-	server.logger.Warn("a restart of this process counts as a reboot, which can delay recovery", "error", err)
-	return nil, nil
 }
 
 func (server *Server) newGRPCServer() *grpc.Server {
