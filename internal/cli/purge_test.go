@@ -112,8 +112,8 @@ func TestServerEnforcesPurgeLimits(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"overlaps 3 shards, above the limit of 2":  {"delete-range", "--all", "--yes"},
 		"overlaps 3 shards":                        {"delete-range", "--all"},
-		"at least 1206 bytes, above the limit of":  {"delete-range", "--prefix", "a/", "--yes", "--name", "refused"},
-		"at least 1206 bytes":                      {"delete-range", "--start", "b", "--end", "d", "--yes"},
+		"an estimated 1206 bytes or more, above":   {"delete-range", "--prefix", "a/", "--yes", "--name", "refused"},
+		"an estimated 1206 bytes":                  {"delete-range", "--start", "b", "--end", "d", "--yes"},
 		"above the limit of 1000 (1000 B); check ": {"batch", writeTestFile(t, `{"op": "delete_range", "prefix": "a/"}`)},
 	} {
 		require.Contains(t, runner.requireExit(exitInvalidInput, arguments...).stderr, expected)

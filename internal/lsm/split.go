@@ -115,7 +115,10 @@ func (tree *Tree) FindSplitKey() []byte {
 		}
 	}
 	for _, buffer := range view.buffers {
-		buffer.sampleKeys(bufferSampleCount, addSample)
+		buffer.sampleEntries(bufferSampleCount, func(entry *table.Entry, weight float64) bool {
+			addSample(entry.Key, weight*float64(len(entry.Key)+len(entry.Value)))
+			return true
+		})
 	}
 	slices.SortFunc(samples, func(left, right weightedKey) int { return bytes.Compare(left.key, right.key) })
 

@@ -16,13 +16,12 @@ import (
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 const (
-	// sizeTimeout and countTimeout bound one replica's answer to the two kinds of MeasureRequest.
-	sizeTimeout  = time.Second
-	countTimeout = 20 * time.Second
+	// sizeTimeout and estimateTimeout bound one replica's answer to the two kinds of MeasureRequest.
+	sizeTimeout     = time.Second
+	estimateTimeout = 5 * time.Second
 
 	overrideAdvice = "check the spans, or set allow_large (--allow-large)"
 )
@@ -73,8 +72,8 @@ func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutof
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
-// many bytes. It asks the shards' leaders for their uncompressed sizes, and counts the covered rows
-// only if those exceed the limit.
+// many bytes. It asks the shards' leaders for their uncompressed sizes, and for an estimate of the covered
+// rows only if those exceed the limit. Its time does not depend on the number of rows.
 func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
 	settings := service.settings
 	refuse := func(format string, arguments ...any) {
@@ -99,7 +98,8 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 		service.stats.MeasuredCount++
 		service.measureParts(parts, cutoff, settings.MaxBytes, func(coveredBytes uint64, failure *pb.Error) {
 			if coveredBytes > settings.MaxBytes {
-				refuse("the purge removes at least %d bytes, above the limit of %d (%s); %s", coveredBytes, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
+				refuse("the purge removes an estimated %d bytes or more, above the limit of %d (%s); %s",
+					coveredBytes, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
 			} else {
 				done(failure)
 			}
@@ -151,7 +151,7 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates []identity.NodeID, done func(*purgepb.MeasureResponse)) {
 	timeout := sizeTimeout
 	if request.LimitBytes > 0 {
-		timeout = countTimeout
+		timeout = estimateTimeout
 	}
 	measureMethod.Call(service.options.Endpoint, candidates[0], request, timeout, func(response *purgepb.MeasureResponse, err error) {
 		if err == nil && response.Error != nil && response.Error.Code != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
@@ -179,8 +179,9 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			respond(&purgepb.MeasureResponse{ByteCount: machine.GetTree().GetMaxRawBytes()})
 			return
 		}
-		options.Executor.Submit(env.TaskBackground, func() {
-			byteCount, err := countCoveredBytes(machine, request)
+		deadline := options.Loop.GetMonotonicTime() + estimateTimeout
+		options.Executor.Submit(env.TaskInspect, func() {
+			byteCount, err := estimateCoveredBytes(machine, request, func() bool { return options.Loop.GetMonotonicTime() > deadline })
 			options.Loop.Post(func() {
 				response := &purgepb.MeasureResponse{ByteCount: byteCount}
 				if err != nil {
@@ -192,24 +193,18 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 	})
 }
 
-// countCoveredBytes does not wait for prepared writes, which change the size by little.
-func countCoveredBytes(machine *shard.Machine, request *purgepb.MeasureRequest) (byteCount uint64, err error) {
+// estimateCoveredBytes does not wait for prepared writes, which change the size by little.
+func estimateCoveredBytes(machine *shard.Machine, request *purgepb.MeasureRequest, isCancelled func() bool) (uint64, error) {
 	view := machine.GetTree().AcquireView()
 	if view == nil {
 		return 0, lsm.ErrClosed
 	}
 	defer view.Release()
+	query := lsm.SizeQuery{Cutoff: hlc.Timestamp(request.Cutoff), LimitBytes: request.LimitBytes, IsCancelled: isCancelled}
 	for _, span := range request.Spans {
-		if part := span.GetKeySpan().Intersect(view.GetSpan()); err == nil && !part.IsEmpty() && byteCount <= request.LimitBytes {
-			err = view.Scan(part, machine.GetState().HighestTimestamp, false, func(key, value []byte, timestamp hlc.Timestamp) bool {
-				if tombstone.CoversVersion(hlc.Timestamp(request.Cutoff), timestamp) {
-					byteCount += uint64(len(key) + len(value))
-				}
-				return byteCount <= request.LimitBytes
-			})
-		}
+		query.Spans = append(query.Spans, span.GetKeySpan())
 	}
-	return byteCount, err
+	return view.EstimateCoveredBytes(query)
 }
 
 // getHull returns the smallest span that contains one or more sorted, disjoint spans.

@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// digestTimeout covers the wait for a worker and the read of a whole replica.
-	digestTimeout = 10 * time.Minute
+	// digestPageBytes bounds the work that one request causes, and so what continues after a call is cancelled.
+	digestPageBytes = 16 << 20
+	// digestTimeout covers the wait for a worker and the read of one page.
+	digestTimeout = 2 * time.Minute
 	// verifyRetryPeriod is how long a route may be stale, as it is during a split or a move.
 	verifyRetryPeriod = 5 * time.Second
 	// verifyStartupPeriod is how long a call retries other failures, such as those of a node that has
@@ -100,7 +102,7 @@ func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, vi
 func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span keyspan.Span, retryDeadline time.Time) error {
 	result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span), ReadTimestamp: job.readTimestamp}
 	digests, err := callOnLoop(ctx, job.server, func(done func([]*pb.ReplicaDigest, *pb.Error)) {
-		job.server.collectDigests(route.Shard, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
+		job.server.collectDigests(ctx, route.Shard, result, func(digests []*pb.ReplicaDigest) { done(digests, nil) })
 	})
 	if err != nil {
 		return err
@@ -126,14 +128,18 @@ func (job *verification) verifyShard(ctx context.Context, route *pb.Route, span 
 }
 
 // collectDigests asks every voter. It runs on the loop.
-func (server *Server) collectDigests(descriptor *pb.ShardDescriptor, request *pb.ShardVerification, done func([]*pb.ReplicaDigest)) {
+func (server *Server) collectDigests(ctx context.Context, descriptor *pb.ShardDescriptor, request *pb.ShardVerification,
+	done func([]*pb.ReplicaDigest)) {
 	voters := slices.DeleteFunc(slices.Clone(descriptor.Replicas), func(replica *pb.ReplicaDescriptor) bool { return !replica.IsVoter() })
 	digests, remainingCount := make([]*pb.ReplicaDigest, len(voters)), len(voters)
 	for index, voter := range voters {
 		// Watching the node fails the call as soon as it stops answering heartbeats.
 		nodeID := voter.GetNode()
 		server.node.Liveness.Watch(nodeID)
-		digestMethod.Call(server.node.Endpoint, nodeID, request, digestTimeout, func(digest *pb.ReplicaDigest, err error) {
+		requestPage := func(page *pb.ShardVerification, done func(*pb.ReplicaDigest, error)) {
+			digestMethod.Call(server.node.Endpoint, nodeID, page, digestTimeout, done)
+		}
+		sumDigestPages(ctx, request, shard.Digest{}, requestPage, func(digest *pb.ReplicaDigest, err error) {
 			server.node.Liveness.Unwatch(nodeID)
 			if err != nil {
 				digest = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
@@ -147,6 +153,32 @@ func (server *Server) collectDigests(descriptor *pb.ShardDescriptor, request *pb
 	}
 }
 
+// sumDigestPages adds one replica's pages to sum. It requests no page after ctx has ended.
+func sumDigestPages(ctx context.Context, request *pb.ShardVerification, sum shard.Digest,
+	requestPage func(*pb.ShardVerification, func(*pb.ReplicaDigest, error)), done func(*pb.ReplicaDigest, error)) {
+	requestPage(request, func(page *pb.ReplicaDigest, err error) {
+		if err = errors.Join(err, ctx.Err()); err != nil || page.Error != nil {
+			done(page, err)
+			return
+		}
+		sum.Hash += binary.BigEndian.Uint64(page.Hash)
+		sum.RowCount += page.RowCount
+		sum.ByteCount += page.ByteCount
+		if len(page.ResumeKey) == 0 {
+			done(encodeDigest(sum, nil), nil)
+			return
+		}
+		remainingSpan := pb.NewSpan(keyspan.Span{Start: page.ResumeKey, End: request.Span.End})
+		next := &pb.ShardVerification{ShardId: request.ShardId, Span: remainingSpan, ReadTimestamp: request.ReadTimestamp}
+		sumDigestPages(ctx, next, sum, requestPage, done)
+	})
+}
+
+func encodeDigest(digest shard.Digest, resumeKey []byte) *pb.ReplicaDigest {
+	hash := binary.BigEndian.AppendUint64(nil, digest.Hash)
+	return &pb.ReplicaDigest{Hash: hash, RowCount: digest.RowCount, ByteCount: digest.ByteCount, ResumeKey: resumeKey}
+}
+
 func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
 	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
 	server.node.Store.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
@@ -154,9 +186,9 @@ func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerificat
 			respond(&pb.ReplicaDigest{Error: failure})
 			return
 		}
-		server.executor.Submit(env.TaskBackground, func() {
-			digest, err := machine.ComputeDigest(span, readTimestamp)
-			response := &pb.ReplicaDigest{Hash: binary.BigEndian.AppendUint64(nil, digest.Hash), RowCount: digest.RowCount, ByteCount: digest.ByteCount}
+		server.executor.Submit(env.TaskInspect, func() {
+			digest, resumeKey, err := machine.ComputeDigestPage(span, readTimestamp, digestPageBytes)
+			response := encodeDigest(digest, resumeKey)
 			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
 				response = &pb.ReplicaDigest{Error: failure}
 			} else if err != nil {

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -83,9 +85,20 @@ type Digest struct {
 // ComputeDigest hashes the key, value and timestamp of each row of span at readTimestamp.
 // A refusal is returned as a *pb.Error.
 func (machine *Machine) ComputeDigest(span keyspan.Span, readTimestamp hlc.Timestamp) (Digest, error) {
-	var digest Digest
+	digest, _, err := machine.ComputeDigestPage(span, readTimestamp, math.MaxUint64)
+	return digest, err
+}
+
+// ComputeDigestPage is ComputeDigest for the first rows of span, of about maxBytes, which is positive.
+// resumeKey is the key of the next row, or nil if there is none.
+func (machine *Machine) ComputeDigestPage(span keyspan.Span, readTimestamp hlc.Timestamp,
+	maxBytes uint64) (digest Digest, resumeKey []byte, err error) {
 	var fields [24]byte
-	err := machine.VisitRows(span, readTimestamp, func(key, value []byte, timestamp hlc.Timestamp) bool {
+	err = machine.VisitRows(span, readTimestamp, func(key, value []byte, timestamp hlc.Timestamp) bool {
+		if digest.ByteCount+digest.RowCount*uint64(len(fields)) >= maxBytes {
+			resumeKey = bytes.Clone(key)
+			return false
+		}
 		binary.LittleEndian.PutUint64(fields[0:], xxhash.Sum64(key))
 		binary.LittleEndian.PutUint64(fields[8:], xxhash.Sum64(value))
 		binary.LittleEndian.PutUint64(fields[16:], uint64(timestamp))
@@ -94,5 +107,5 @@ func (machine *Machine) ComputeDigest(span keyspan.Span, readTimestamp hlc.Times
 		digest.ByteCount += uint64(len(key) + len(value))
 		return true
 	})
-	return digest, err
+	return digest, resumeKey, err
 }

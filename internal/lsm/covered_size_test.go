@@ -1,0 +1,102 @@
+package lsm
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+func (shard *fixture) estimateCoveredBytes(cutoff hlc.Timestamp, limitBytes uint64, spans ...keyspan.Span) uint64 {
+	view := shard.AcquireView()
+	defer view.Release()
+	byteCount, err := view.EstimateCoveredBytes(SizeQuery{spans, cutoff, limitBytes, func() bool { return false }})
+	require.NoError(shard.t, err)
+	return byteCount
+}
+
+func (shard *fixture) countCoveredBytes(cutoff hlc.Timestamp, spans ...keyspan.Span) (byteCount uint64) {
+	view := shard.AcquireView()
+	defer view.Release()
+	for _, span := range spans {
+		require.NoError(shard.t, view.Scan(span, hlc.MaxTimestamp, false, func(key, value []byte, timestamp hlc.Timestamp) bool {
+			if timestamp <= cutoff {
+				byteCount += uint64(len(key) + len(value))
+			}
+			return true
+		}))
+	}
+	return byteCount
+}
+
+// putChannels writes message N of every channel at timestamp N.
+func (shard *fixture) putChannels(channelCount, messageCount int) {
+	for message := 1; message <= messageCount; message++ {
+		for channel := range channelCount {
+			shard.Put(fmt.Appendf(nil, "c/%04d/%06d", channel, message), make([]byte, 200), hlc.Timestamp(message), tombstone.RequestID{})
+		}
+	}
+}
+
+func TestSizeOfASmallPurgeIsExact(t *testing.T) {
+	shard, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
+	drawKey := func() string { return fmt.Sprintf("%03d", random.IntN(300)) }
+	for timestamp := hlc.Timestamp(2); timestamp < 2000; timestamp += 2 {
+		switch choice := random.IntN(200); {
+		case timestamp == 1500:
+			shard.splitAt("200", 0)
+		case choice == 0:
+			shard.publishCheckpoint(0)
+		case choice == 1:
+			shard.deleteRange("050", "090", timestamp)
+		case !shard.peekView().span.IsUnbounded():
+		case choice < 30:
+			shard.Delete([]byte(drawKey()), timestamp, tombstone.RequestID{})
+		default:
+			shard.Put([]byte(drawKey()), make([]byte, random.IntN(200)), timestamp, tombstone.RequestID{})
+		}
+		spans := keyspan.Merge([]keyspan.Span{makeSpan("", drawKey()), makeSpan(drawKey(), "300")})
+		cutoff := hlc.Timestamp(random.Uint64N(uint64(timestamp)) + 1)
+		require.Equal(t, shard.countCoveredBytes(cutoff, spans...), shard.estimateCoveredBytes(cutoff, 1<<30, spans...), timestamp)
+	}
+}
+
+func TestSizeOfALargePurgeIsEstimatedFromFewBlocks(t *testing.T) {
+	const rowCount = 1 << 17
+	for _, channelCount := range []int{1, 64, 256, 1024} {
+		shard, messageCount := newFixture(t), rowCount/channelCount
+		shard.putChannels(channelCount, messageCount)
+		readCount := 0
+		shard.fs.SetInjector(func(operation memfs.Operation, _ string) error {
+			if operation == memfs.OperationRead {
+				readCount++
+			}
+			return nil
+		})
+		for range 2 { // The rows are in the write buffer, and then in a table of about 3,700 blocks.
+			for _, percentage := range []int{0, 10, 50, 100} {
+				cutoff := hlc.Timestamp(messageCount * percentage / 100)
+				expected := shard.countCoveredBytes(cutoff, keyspan.Span{})
+				readCount = 0
+				actual := shard.estimateCoveredBytes(cutoff, 2*expected+1, keyspan.Span{})
+				t.Logf("%d channels, %d%% covered: %d bytes, estimated as %d with %d reads", channelCount, percentage, expected, actual, readCount)
+				require.InDelta(t, expected, actual, float64(expected)/4)
+				require.Less(t, readCount, 2*maxSampledBlockCount)
+			}
+			shard.publishCheckpoint(0)
+		}
+		narrowSpan := makeSpan("c/0000/000010", "c/0000/000100")
+		require.Equal(t, shard.countCoveredBytes(50, narrowSpan), shard.estimateCoveredBytes(50, 1<<30, narrowSpan))
+
+		readCount = 0
+		_, err := shard.AcquireView().EstimateCoveredBytes(SizeQuery{[]keyspan.Span{{}}, 100, 1 << 30, func() bool { return true }})
+		require.ErrorIs(t, err, ErrCancelled)
+		require.Zero(t, readCount)
+	}
+}
