@@ -3,7 +3,9 @@ groups:
   - name: tidemark
     rules:
       - alert: TidemarkShardUnavailable
-        expr: max by (job) (tidemark_leaderless_replicas) > 0
+        expr: >-
+          max by (job) (tidemark_leaderless_replicas) > 0 or max by (job) (tidemark_offline_shards) > 0
+          or (count by (job) (up{job="tidemark"}) unless count by (job) (tidemark_leaderless_replicas))
         for: 1m
         labels: {severity: critical}
         annotations:

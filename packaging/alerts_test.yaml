@@ -24,3 +24,15 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 59m
         exp_samples: [{labels: "{}", value: 10}]
+  - name: no node runs
+    input_series:
+      - {series: 'up{job="tidemark",instance="a"}', values: 0x5}
+    promql_expr_test: &unavailable
+      - expr: count(ALERTS{alertname="TidemarkShardUnavailable",alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: "{}", value: 1}]
+  - name: no replica of one shard runs
+    input_series:
+      - {series: 'tidemark_leaderless_replicas{job="tidemark",instance="a"}', values: 0x5}
+      - {series: 'tidemark_offline_shards{job="tidemark",instance="a"}', values: 1x5}
+    promql_expr_test: *unavailable

@@ -25,6 +25,7 @@ type nodeCollector struct {
 type nodeSample struct {
 	status                                                 *pb.NodeStatus
 	unverifiedCount, leaderlessCount, underReplicatedCount int
+	offlineShardCount                                      int
 	erasedThrough, now                                     hlc.Timestamp
 	liveness                                               liveness.Stats
 	corruptionCount                                        uint64
@@ -57,6 +58,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
 	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader.", float64(sample.leaderlessCount))
+	emitGauge("offline_shards", "On the directory's leader: shards none of whose nodes reports.", float64(sample.offlineShardCount))
 	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live voter.", float64(sample.underReplicatedCount))
 	emitGauge("replication_lag_seconds", "The longest time that a replica takes to apply a committed entry, or 0 below one second.",
 		time.Duration(status.LagNanoseconds).Seconds())
@@ -89,6 +91,7 @@ func (server *Server) sampleNode() nodeSample {
 	node, ownID := server.node, server.identity.Load().NodeID
 	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Directory.GetErasedThrough(),
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
+	sample.offlineShardCount = node.Directory.CountOfflineShards()
 	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
