@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/cli"},
 	{"internal/workload", "internal/local", "internal/server"},
 	{"client", "internal/node"},
-	{"internal/purge"},
+	{"internal/purge", "internal/access"},
 	{"internal/coordinator", "internal/directory"},
 	{"internal/store", "internal/placement"},
 	{"internal/replica"},
@@ -31,7 +31,8 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},
 	{"internal/table", "internal/framed"},
-	{"api", "internal/tombstone", "internal/env/statefile"},
+	{"internal/recipient"},
+	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/bufferpool", "internal/version"},
 }
 

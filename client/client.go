@@ -23,6 +23,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -37,6 +38,8 @@ const (
 type Options struct {
 	// Endpoints are the host:port addresses of any nodes. The client learns the others from them.
 	Endpoints []string
+	// ClusterID, unless zero, is the only cluster that the client accepts. "tidemark status" prints it.
+	ClusterID uint64
 	// TLS enables TLS if it is not nil.
 	TLS *tls.Config
 	// Timeout limits a call, with its retries, if the call's context has no deadline.
@@ -77,9 +80,13 @@ type Client struct {
 	clusterID   uint64
 	routes      *routing.Cache
 	connections map[identity.NodeID]*connection
+	// sharedAddresses holds the addresses that have led to more than one node, as a load balancer's does.
+	sharedAddresses sync.Map
 }
 
-// Dial returns a client once one of options.Endpoints has answered with the cluster's routes.
+// Dial returns a client once one of options.Endpoints has answered with the cluster's routes. It refuses
+// endpoints that belong to two clusters, for which it waits up to a second for the other answers.
+// The client then uses only that cluster, whichever nodes take over its addresses.
 func Dial(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Endpoints) == 0 {
 		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "Options.Endpoints has 0 addresses, expected at least 1")
@@ -96,17 +103,54 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		options:     options,
 		id:          max(rand.Uint64(), 1),
 		origin:      time.Now(),
+		clusterID:   options.ClusterID,
 		routes:      routing.NewCache(),
 		connections: map[identity.NodeID]*connection{},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
 	client.monitor = newMonitor(client)
-	if _, err := client.GetRoutes(ctx); err != nil {
+	if err := client.loadFirstRoutes(ctx); err != nil {
 		client.cancel()
 		return nil, err
 	}
 	client.goroutines.Go(client.monitor.run)
 	return client, nil
+}
+
+func (client *Client) loadFirstRoutes(ctx context.Context) error {
+	ctx, cancel := client.limitContext(ctx)
+	defer cancel()
+	if endpoints := client.options.Endpoints; len(endpoints) > 1 && client.clusterID == 0 {
+		clusterID, failure := recipient.FindCluster(ctx, endpoints, func(ctx context.Context, index int) (identity.ClusterID, error) {
+			channel, err := client.newChannel(endpoints[index])
+			if err != nil {
+				return 0, err
+			}
+			defer channel.Close()
+			return recipient.FetchClusterID(ctx, channel)
+		})
+		if failure != nil {
+			return convertError(failure, nil)
+		}
+		client.clusterID = uint64(clusterID)
+	}
+	_, err := client.GetRoutes(ctx)
+	return err
+}
+
+// limitContext applies Options.Timeout unless ctx has a deadline.
+func (client *Client) limitContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, client.options.Timeout)
+}
+
+// GetClusterID returns the ID of the client's cluster.
+func (client *Client) GetClusterID() uint64 {
+	client.routeMutex.RLock()
+	defer client.routeMutex.RUnlock()
+	return client.clusterID
 }
 
 // Close fails the unanswered calls with ErrClosed, and returns when the client's goroutines have

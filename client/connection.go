@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/url"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
@@ -90,7 +92,7 @@ func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
 	if client.options.TLS != nil {
 		transportCredentials = credentials.NewTLS(client.options.TLS)
 	}
-	return grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
+	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
@@ -104,6 +106,18 @@ func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
 
 // isUp reports whether the node is known, and its last session did not fail.
 func (connection *connection) isUp() bool { return connection != nil && !connection.isDown.Load() }
+
+// isUnused reports whether the first session has yet to begin.
+func (connection *connection) isUnused() bool {
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	return !connection.isStarted
+}
+
+// getRecipient returns the node that every stream and call of the connection must reach.
+func (connection *connection) getRecipient() recipient.Identity {
+	return recipient.Identity{ClusterID: identity.ClusterID(connection.client.GetClusterID()), NodeID: connection.node}
+}
 
 // isResponsive reports whether the node is up and has not been silent for stallTimeout.
 func (connection *connection) isResponsive(now time.Duration) bool {
@@ -261,6 +275,9 @@ func (connection *connection) run() {
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := connection.client.getTime()
 		cause := connection.runSession()
+		if recipient.IsMismatch(cause) {
+			connection.client.sharedAddresses.Store(connection.address, nil)
+		}
 		connection.setDownCause(cause)
 		for _, withdrawn := range connection.withdraw(func(*call) error { return cause }) {
 			if isDenied(cause) {
@@ -297,7 +314,7 @@ func (connection *connection) runSession() error {
 	connection.channel, connection.endSession = channel, cancel
 	connection.mutex.Unlock()
 	connection.waitingSince.Store(int64(connection.client.getTime()))
-	stream, err := connection.client.openTransport(ctx, connection.address, channel)
+	stream, err := connection.openTransport(ctx, channel)
 	if err == nil {
 		connection.setDownCause(nil)
 		sender.Go(func() { connection.sendBatches(ctx, stream) })

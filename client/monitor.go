@@ -335,8 +335,8 @@ func (monitor *monitor) pollRoute(route *pb.Route, connection *connection) {
 		ctx, cancel := context.WithTimeout(client.lifetime, pollDeadline)
 		defer cancel()
 		request := &pb.GetRoutesRequest{Span: pb.NewSpan(route.Shard.GetKeySpan())}
-		if response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, request); err == nil {
-			_ = client.installRoutes(response, connection.address, false) // A node of another cluster is ignored.
+		if response, err := pb.NewKeyValueClient(channel).GetRoutes(connection.getRecipient().Attach(ctx), request); err == nil {
+			_ = client.installRoutes(response, connection.address, false) // It fails only for another cluster.
 		}
 		if timer.Stop() {
 			endPoll()

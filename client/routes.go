@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/recipient"
 )
 
 const (
@@ -24,11 +25,7 @@ const (
 // GetRoutes returns one node's view of all shards and nodes, and updates the client's own view.
 // The client does so by itself when it needs to.
 func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, error) {
-	timeout := client.options.Timeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = time.Until(deadline)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	type reply struct {
 		response *pb.GetRoutesResponse
@@ -66,7 +63,14 @@ func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, err
 // listRouteAddresses returns the endpoints and some known nodes, in random order.
 func (client *Client) listRouteAddresses() []string {
 	addresses := slices.Clone(client.options.Endpoints)
-	connections := client.listConnections()
+	var connections []*connection
+	for _, connection := range client.listConnections() {
+		if connection.isUp() {
+			connections = slices.Insert(connections, 0, connection)
+		} else {
+			connections = append(connections, connection)
+		}
+	}
 	for _, connection := range connections[:min(len(connections), maxRouteAddresses)] {
 		if !slices.Contains(addresses, connection.address) {
 			addresses = append(addresses, connection.address)
@@ -104,18 +108,22 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	}()
 	client.routeMutex.Lock()
 	defer client.routeMutex.Unlock()
-	if client.clusterID != 0 && response.ClusterId != client.clusterID {
-		return fmt.Errorf("node has cluster ID %016x, expected %016x", response.ClusterId, client.clusterID)
+	expected := recipient.Identity{ClusterID: identity.ClusterID(client.clusterID)}
+	if failure := expected.Check(recipient.Identity{ClusterID: identity.ClusterID(response.ClusterId)}); failure != nil {
+		return failure
 	}
 	client.clusterID = response.ClusterId
 	addresses := map[identity.NodeID]string{}
 	for _, node := range response.Nodes {
 		addresses[identity.NodeID(node.NodeId)] = node.Address
 	}
-	addresses[identity.NodeID(response.NodeId)] = address
+	if _, isShared := client.sharedAddresses.Load(address); !isShared {
+		addresses[identity.NodeID(response.NodeId)] = address
+	}
 	maps.DeleteFunc(client.connections, func(node identity.NodeID, connection *connection) bool {
 		current, isListed := addresses[node]
-		isRemoved := !connection.isUp() && current != connection.address && (isListed || isComplete)
+		hasMoved, hasLeft := isListed && current != connection.address, !isListed && isComplete
+		isRemoved := (hasMoved || hasLeft) && !connection.isUp() || hasLeft && connection.isUnused()
 		if isRemoved {
 			removed = append(removed, connection)
 		}

@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/framed"
+	"github.com/wilvane/tidemark/internal/recipient"
 )
 
 // streamTransport carries a connection's batches, until the context of openTransport ends.
@@ -22,9 +23,17 @@ type streamTransport interface {
 	receiveBatch(*receivedBatch) error
 }
 
-// openTransport returns once the node has accepted a stream. channel is that of the node's other calls.
-func (client *Client) openTransport(ctx context.Context, address string, channel *grpc.ClientConn) (streamTransport, error) {
+// openTransport returns a stream whose requests only the connection's own node serves. channel is that
+// of the node's other calls.
+func (connection *connection) openTransport(ctx context.Context, channel *grpc.ClientConn) (streamTransport, error) {
+	client, address, expected := connection.client, connection.address, connection.getRecipient()
 	if client.options.UsesGRPCStream || len(client.options.DialOptions) > 0 {
+		ctx = expected.Attach(ctx)
+		if !connection.isUp() { // A stream reports its refusal only after the node has counted as up again.
+			if _, err := recipient.FetchClusterID(ctx, channel); err != nil {
+				return nil, err
+			}
+		}
 		stream, err := pb.NewKeyValueClient(channel).Stream(ctx, grpc.ForceCodecV2(streamCodec{}))
 		return grpcTransport{stream}, err
 	}
@@ -33,19 +42,36 @@ func (client *Client) openTransport(ctx context.Context, address string, channel
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	connection := socket
+	stream := socket
 	if config := client.options.TLS.Clone(); config != nil {
 		host, _, _ := net.SplitHostPort(address) // The dialer has checked it.
 		config.NextProtos, config.ServerName = []string{framed.Protocol}, cmp.Or(config.ServerName, host)
-		connection = tls.Client(&framed.Socket{Conn: socket}, config)
+		secured := tls.Client(&framed.Socket{Conn: socket}, config)
+		if err := secured.HandshakeContext(ctx); err != nil {
+			return nil, err
+		}
+		stream = secured
 	} else if _, err := io.WriteString(socket, framed.Prefix); err != nil {
 		return nil, err
 	}
-	transport := framedTransport{framed.NewConnection(connection)}
-	return transport, transport.ReadGreeting()
+	transport := framedTransport{framed.NewConnection(stream)}
+	return transport, transport.checkRecipient(expected)
 }
 
 type framedTransport struct{ *framed.Connection }
+
+func (transport framedTransport) checkRecipient(expected recipient.Identity) error {
+	// A node that refuses the connection may close it first, and its greeting tells why.
+	sendError := transport.RequestIdentity()
+	if err := cmp.Or(transport.ReadGreeting(), sendError); err != nil {
+		return err
+	}
+	actual, err := transport.ReadIdentity()
+	if failure := expected.Check(actual); err == nil && failure != nil {
+		return failure
+	}
+	return err
+}
 
 func (transport framedTransport) sendBatch(message mem.BufferSlice) error {
 	err := transport.SendMessage(message)

@@ -23,8 +23,11 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster, err := client.Dial(ctx, client.Options{Endpoints: app.endpoints, TLS: tlsConfig, Timeout: app.timeout})
+	cluster, err := client.Dial(ctx, client.Options{
+		Endpoints: app.endpoints, ClusterID: app.clusterID.Load(), TLS: tlsConfig, Timeout: app.timeout,
+	})
 	if err == nil {
+		app.clusterID.CompareAndSwap(0, cluster.GetClusterID())
 		app.cleanups = append(app.cleanups, func() { _ = cluster.Close() })
 	}
 	return cluster, err
@@ -37,7 +40,7 @@ func (app *app) connect() (grpc.ClientConnInterface, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection := new(failoverConnection)
+	connection := &failoverConnection{addresses: app.endpoints, clusterID: &app.clusterID}
 	for _, address := range app.endpoints {
 		// Like the Go client, commands connect directly, whatever HTTPS_PROXY says.
 		endpoint, err := grpc.NewClient("passthrough:///"+url.PathEscape(address), grpc.WithNoProxy(),

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
 )
 
 // probeInterval is how long an endpoint may leave a probe unanswered before the next is probed too.
@@ -26,14 +26,31 @@ var readOnlyMethod = regexp.MustCompile(`/(Get|List|Check)\w*$`)
 // read-only call if that endpoint fails. Any other call is sent once, because a paused node could
 // otherwise apply its copy after later commands. It is safe for concurrent use.
 type failoverConnection struct {
+	addresses []string
 	endpoints []*grpc.ClientConn
+	// clusterID is shared by the command's connections, and zero until an endpoint has answered.
+	clusterID *atomic.Uint64
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
 }
 
-// probeEndpoint fails if the node is unreachable or still starting. A refusal counts as an answer.
+// attachCluster returns a context whose calls only the command's cluster accepts.
+func (connection *failoverConnection) attachCluster(ctx context.Context) (context.Context, error) {
+	if connection.clusterID.Load() == 0 {
+		clusterID, failure := recipient.FindCluster(ctx, connection.addresses, func(ctx context.Context, index int) (identity.ClusterID, error) {
+			return recipient.FetchClusterID(ctx, connection.endpoints[index])
+		})
+		if failure != nil {
+			return nil, failure
+		}
+		connection.clusterID.CompareAndSwap(0, uint64(clusterID))
+	}
+	return recipient.Identity{ClusterID: identity.ClusterID(connection.clusterID.Load())}.Attach(ctx), nil
+}
+
+// probeEndpoint fails if the node is unreachable, still starting or in another cluster. A refusal counts as an answer.
 func (*failoverConnection) probeEndpoint(ctx context.Context, endpoint *grpc.ClientConn) error {
-	_, err := pb.NewKeyValueClient(endpoint).GetRoutes(ctx, &pb.GetRoutesRequest{Span: pb.NewSpan(keyspan.FromKey([]byte{0}))})
+	_, err := recipient.FetchClusterID(ctx, endpoint)
 	if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated {
 		return nil
 	}
@@ -100,6 +117,10 @@ func (connection *failoverConnection) watchEndpoint(ctx context.Context, cancel 
 
 // Invoke implements grpc.ClientConnInterface.
 func (connection *failoverConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	ctx, err := connection.attachCluster(ctx)
+	if err != nil {
+		return err
+	}
 	for {
 		endpoint, err := connection.selectEndpoint(ctx)
 		if err != nil {
@@ -125,6 +146,10 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 // NewStream implements grpc.ClientConnInterface. A stream stays on its endpoint.
 func (connection *failoverConnection) NewStream(ctx context.Context, description *grpc.StreamDesc, method string,
 	options ...grpc.CallOption) (grpc.ClientStream, error) {
+	ctx, err := connection.attachCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
 	endpoint, err := connection.selectEndpoint(ctx)
 	if err != nil {
 		return nil, err

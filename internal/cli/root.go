@@ -10,6 +10,7 @@ import (
 	"os/signal"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -45,6 +46,9 @@ type app struct {
 	timeout      time.Duration
 	// certsDirectory is empty for plaintext connections.
 	certsDirectory, user string
+
+	// clusterID is that of the first answer. Every later call of the command must reach the same cluster.
+	clusterID atomic.Uint64
 
 	// cleanups run in reverse order after the command.
 	cleanups []func()

@@ -14,6 +14,8 @@ import (
 	"google.golang.org/grpc/mem"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
 )
 
 const (
@@ -99,16 +101,49 @@ func (connection *Connection) SendGreeting(refusal *pb.Error) error {
 
 // ReadGreeting returns the node's refusal as a *pb.Error.
 func (connection *Connection) ReadGreeting() error {
-	length, err := connection.ReadLength()
-	if err != nil || length == 0 {
+	encoded, err := connection.readMessage()
+	if err != nil || len(encoded) == 0 {
 		return err
 	}
-	encoded, refusal := make([]byte, length), new(pb.Error)
-	if err = connection.ReadBody(encoded); err == nil {
-		err = refusal.UnmarshalVT(encoded)
-	}
-	if err != nil {
+	refusal := new(pb.Error)
+	if err := refusal.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("read the greeting: %w", err)
 	}
 	return refusal
+}
+
+// RequestIdentity sends the client's optional first message, which is empty. ReadIdentity reads the answer, after the greeting.
+func (connection *Connection) RequestIdentity() error { return connection.SendMessage(nil) }
+
+// AnswerIdentityRequest waits for the client's first message, and sends own if that message asks for it.
+func (connection *Connection) AnswerIdentityRequest(own recipient.Identity) error {
+	header, err := connection.reader.Peek(headerBytes)
+	if err != nil || binary.BigEndian.Uint32(header) != 0 {
+		return err
+	}
+	_, _ = connection.reader.Discard(headerBytes) // The bytes are buffered.
+	encoded, err := (&pb.GetRoutesResponse{ClusterId: uint64(own.ClusterID), NodeId: uint32(own.NodeID)}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	return connection.SendMessage(mem.BufferSlice{mem.SliceBuffer(encoded)})
+}
+
+// ReadIdentity returns the answer to RequestIdentity.
+func (connection *Connection) ReadIdentity() (recipient.Identity, error) {
+	var response pb.GetRoutesResponse
+	encoded, err := connection.readMessage()
+	if err == nil {
+		err = response.UnmarshalVT(encoded)
+	}
+	return recipient.Identity{ClusterID: identity.ClusterID(response.ClusterId), NodeID: identity.NodeID(response.NodeId)}, err
+}
+
+func (connection *Connection) readMessage() ([]byte, error) {
+	length, err := connection.ReadLength()
+	if err != nil {
+		return nil, err
+	}
+	encoded := make([]byte, length)
+	return encoded, connection.ReadBody(encoded)
 }

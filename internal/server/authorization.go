@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -54,7 +55,7 @@ func (server *Server) authorizeMethod(caller Caller, method string) *pb.Error {
 }
 
 func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if failure := server.authorizeMethod(getCaller(ctx), info.FullMethod); failure != nil {
+	if failure := server.admitCall(ctx, info.FullMethod); failure != nil {
 		return nil, failure
 	}
 	return handle(ctx, request)
@@ -71,8 +72,21 @@ func (server *Server) interceptStartup(ctx context.Context, request any, info *g
 }
 
 func (server *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if failure := server.authorizeMethod(getCaller(stream.Context()), info.FullMethod); failure != nil {
+	if failure := server.admitCall(stream.Context(), info.FullMethod); failure != nil {
 		return failure
 	}
 	return handle(service, stream)
+}
+
+func (server *Server) getRecipient() recipient.Identity {
+	stored := server.identity.Load()
+	return recipient.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID}
+}
+
+// admitCall refuses a gRPC call that is meant for another node, or that its caller may not make.
+func (server *Server) admitCall(ctx context.Context, method string) *pb.Error {
+	if failure := recipient.CheckCall(ctx, server.getRecipient()); failure != nil {
+		return failure
+	}
+	return server.authorizeMethod(getCaller(ctx), method)
 }

@@ -23,6 +23,7 @@ func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, 
 	go loop.Run()
 	t.Cleanup(loop.Stop)
 	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
+	server.identity.Store(&nodeIdentity{ClusterID: 1, NodeID: 1})
 	server.setBudgets(budgetBytes)
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
 	server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})

@@ -103,7 +103,7 @@ func (server *Server) serveFramed(ctx context.Context, socket net.Conn) {
 		refusal = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", server.describeStartup())
 	}
 	transport := framedTransport{framed.NewConnection(socket), ctx, server.inbound}
-	if transport.SendGreeting(refusal) == nil && refusal == nil {
+	if transport.SendGreeting(refusal) == nil && refusal == nil && transport.AnswerIdentityRequest(server.getRecipient()) == nil {
 		_ = server.serveStream(transport, caller) // The client learns of an error when the connection closes.
 	}
 }
