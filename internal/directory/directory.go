@@ -38,6 +38,8 @@ type Options struct {
 	Seed          *Seed
 	Tuning        Tuning
 	DataDirectory string
+	// Retention is stored in the node's record.
+	Retention *directorypb.RetentionFlags
 
 	Loop      env.Loop
 	Executor  env.Executor
@@ -216,7 +218,7 @@ func (directory *Directory) GetClusterVersion() uint32 {
 // GetErasedThrough returns a timestamp such that no file on any node holds a version that is
 // hidden or shadowed at it.
 func (directory *Directory) GetErasedThrough() hlc.Timestamp {
-	return hlc.Timestamp(directory.catalog.getCluster().GetErasedThrough())
+	return directory.GetWatermarks().GetLowest()
 }
 
 // GetStats returns the current counters.
@@ -288,7 +290,7 @@ func (directory *Directory) applyClusterState() {
 		return
 	}
 	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
-	directory.options.Store.SetReportedErasedThrough(directory.GetErasedThrough())
+	directory.options.Store.SetReportedErasedThrough(directory.catalog.getCluster().GetWatermarkMap().Base)
 	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
 }
 

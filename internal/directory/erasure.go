@@ -1,8 +1,11 @@
 package directory
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // The cluster's watermark is the minimum of the nodes' watermarks at one instant. Sampling the
@@ -20,43 +23,44 @@ import (
 type erasureTracker struct {
 	// report is immutable, and nil before the first epoch.
 	report *directorypb.ErasureReport
-	// lowest is the lowest watermark since the node learned report.Epoch, or else since it started.
-	lowest hlc.Timestamp
+	// lowest holds the lowest watermarks since the node learned report.Epoch, or else since it started.
+	lowest watermark.Map
 }
 
-func newErasureTracker() erasureTracker { return erasureTracker{lowest: hlc.MaxTimestamp} }
+func newErasureTracker() erasureTracker { return erasureTracker{lowest: watermark.MakeUnlimited()} }
 
-func (tracker *erasureTracker) observe(watermark hlc.Timestamp) {
-	tracker.lowest = min(tracker.lowest, watermark)
+func (tracker *erasureTracker) observe(marks watermark.Map) {
+	tracker.lowest = watermark.ComputeMin(tracker.lowest, marks)
 }
 
-func (tracker *erasureTracker) learnEpoch(epoch uint64, currentWatermark hlc.Timestamp) {
+func (tracker *erasureTracker) learnEpoch(epoch uint64, current watermark.Map) {
 	switch {
 	case tracker.report == nil:
 		// An earlier process may have acknowledged epoch, and the next one may have begun while this
 		// response was in flight. The interval therefore extends back to the start of this process.
 		tracker.report = &directorypb.ErasureReport{Epoch: epoch}
 	case epoch > tracker.report.Epoch:
-		tracker.report = &directorypb.ErasureReport{Epoch: epoch, PreviousEpoch: tracker.report.Epoch, LowestWatermark: uint64(tracker.lowest)}
-		tracker.lowest = currentWatermark
+		tracker.report = &directorypb.ErasureReport{
+			Epoch: epoch, PreviousEpoch: tracker.report.Epoch, Lowest: directorypb.NewWatermarks(tracker.lowest),
+		}
+		tracker.lowest = current
 	}
 }
 
 // closeEpoch reports whether every node has acknowledged epoch. If so, it also returns the cluster's
-// watermark when epoch began, or zero if that is unknown. A report may be nil.
-func closeEpoch(epoch uint64, reports []*directorypb.ErasureReport) (watermark hlc.Timestamp, isComplete bool) {
-	watermark = hlc.MaxTimestamp
-	for _, report := range reports {
-		if report.GetEpoch() != epoch {
-			return 0, false
-		}
-		if report.PreviousEpoch != epoch-1 {
-			watermark = 0
-		}
-		watermark = min(watermark, hlc.Timestamp(report.LowestWatermark))
+// watermarks when epoch began, or the zero Map if they are unknown. A report may be nil.
+func closeEpoch(epoch uint64, reports []*directorypb.ErasureReport) (result watermark.Map, isComplete bool) {
+	if slices.ContainsFunc(reports, func(report *directorypb.ErasureReport) bool { return report.GetEpoch() != epoch }) {
+		return watermark.Map{}, false
 	}
-	if watermark == hlc.MaxTimestamp {
-		return 0, true
+	lowest := make([]watermark.Map, len(reports))
+	for index, report := range reports {
+		if report.PreviousEpoch == epoch-1 {
+			lowest[index] = report.Lowest.ToMap()
+		}
 	}
-	return watermark, true
+	if result = watermark.ComputeMin(lowest...); result.Base == hlc.MaxTimestamp {
+		return watermark.Map{}, true
+	}
+	return result, true
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 func TestChangeLogListsLatestValuesInOrder(t *testing.T) {
@@ -38,11 +39,11 @@ func TestEpochsNeverMissMovingData(t *testing.T) {
 		// responses holds the epoch in flight to each node, or zero.
 		responses := make([]uint64, nodeCount)
 		epoch, holder := uint64(100), 0
-		getWatermark := func(node int) hlc.Timestamp {
+		getWatermark := func(node int) watermark.Map {
 			if node == holder {
-				return low
+				return watermark.Map{Base: low}
 			}
-			return high
+			return watermark.Map{Base: high}
 		}
 		for range 400 {
 			node := rapid.IntRange(0, nodeCount-1).Draw(check, "node")
@@ -58,9 +59,9 @@ func TestEpochsNeverMissMovingData(t *testing.T) {
 				reports[node], responses[node] = trackers[node].report, epoch
 			}
 			trackers[node].observe(getWatermark(node))
-			if watermark, isComplete := closeEpoch(epoch, reports); isComplete {
-				require.LessOrEqual(check, watermark, low)
-				if epoch++; watermark == low {
+			if result, isComplete := closeEpoch(epoch, reports); isComplete {
+				require.LessOrEqual(check, result.Base, low)
+				if epoch++; result.Base == low {
 					resultCount++
 				}
 			}

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -106,14 +105,6 @@ func (directory *Directory) collectSummaries(nodes []identity.NodeID, done func(
 			}
 		})
 	}
-}
-
-// FindErasureDelays returns the nodes that are unreachable, or may still hold a version that is
-// hidden at commit.
-func FindErasureDelays(statuses []NodeStatus, commit hlc.Timestamp) []NodeStatus {
-	return slices.DeleteFunc(slices.Clone(statuses), func(status NodeStatus) bool {
-		return status.Record.IsErased || hlc.Timestamp(status.Summary.GetErasedThrough()) >= commit
-	})
 }
 
 // CountReplicas returns the number of shards that have a replica on each node.

@@ -184,11 +184,11 @@ func TestErasureWaitsForEveryDisk(t *testing.T) {
 	commit = purge()
 	cluster.world.RunFor(2 * erasureDeadline)
 	require.Less(t, via.Directory.GetErasedThrough(), commit)
-	delays, _ := await(cluster, via, func(done func([]directory.NodeStatus, *pb.Error)) {
-		via.Directory.ListNodeStatuses(func(statuses []directory.NodeStatus) { done(directory.FindErasureDelays(statuses, commit), nil) })
-	})
-	require.Len(t, delays, 1)
-	require.EqualValues(t, 3, delays[0].Record.Id)
+	evidence, _ := await(cluster, via, via.Directory.GetErasureEvidence)
+	require.Len(t, evidence.Nodes, len(cluster.nodes))
+	for _, node := range evidence.Nodes {
+		require.Equal(t, node.NodeId != 3, node.Reported.ToMap().GetLowest() >= commit, "node %d", node.NodeId)
+	}
 
 	require.Nil(t, cluster.setNodeState(3, pb.NodeState_NODE_STATE_DESTROYED))
 	cluster.waitUntil("the purge is erased", erasureDeadline, func() bool { return via.Directory.GetErasedThrough() >= commit })

@@ -124,11 +124,13 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {
 	options := &reporter.options
-	reporter.erasure.observe(options.Store.TakeErasedThrough())
+	lowest, current := options.Store.TakeWatermarks()
+	reporter.erasure.observe(lowest)
 	report := &directorypb.Report{
 		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
 		RecordSequence: reporter.sequence, ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
 		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
+		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	for _, peer := range listPeers(replicas, options.NodeID) {
 		report.PeerIds = append(report.PeerIds, uint32(peer))
@@ -173,7 +175,6 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
 		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes,
 		CanLead: options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
-		ErasedThrough: uint64(options.Store.GetErasedThrough()),
 	}
 	for _, shardID := range corruptIDs {
 		summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, uint64(shardID))
@@ -212,8 +213,9 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.hints[identity.ShardID(hint.ShardId)] = hint
 		reporter.publishShard(identity.ShardID(hint.ShardId))
 	}
-	reporter.erasure.observe(reporter.options.Store.TakeErasedThrough())
-	reporter.erasure.learnEpoch(feed.ErasureEpoch, reporter.options.Store.GetErasedThrough())
+	lowest, current := reporter.options.Store.TakeWatermarks()
+	reporter.erasure.observe(lowest)
+	reporter.erasure.learnEpoch(feed.ErasureEpoch, current)
 	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/placement"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 const (
@@ -53,6 +54,9 @@ type service struct {
 	erasureEpoch uint64
 	mover        *mover
 	feeds        feedQueue
+	// epochWatermarks is the result of the last epoch, which may not be committed yet.
+	epochWatermarks   watermark.Map
+	erasureWriteCount int
 }
 
 // operation changes records. respond may be nil; otherwise it gets the result once the change is durable.
@@ -194,6 +198,7 @@ func (service *service) runTick() {
 	service.computeClusterLoad()
 	service.advanceErasure()
 	service.finishDecommissions()
+	service.forgetReplacedDisks()
 	service.mover.runTick()
 }
 
@@ -238,6 +243,8 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		respond(&directorypb.ServiceResponse{Error: service.mover.moveReplica(request.MoveReplica)})
 	case request.ListSummaries:
 		respond(service.listSummaries())
+	case request.GetErasureEvidence:
+		service.collectErasureEvidence(respond)
 	case request.ListUsages:
 		respond(service.listUsages())
 	default:

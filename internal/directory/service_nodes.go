@@ -3,7 +3,6 @@ package directory
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 )
@@ -36,6 +35,7 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 	switch {
 	case node == nil:
 		return newInvalidError("node %d does not exist", id)
+	case node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased && request.State == node.State: // It has run since.
 	case node.State == request.State, IsRemoved(node) && request.State == pb.NodeState_NODE_STATE_DECOMMISSIONING:
 		return nil
 	case !service.hasAllReports():
@@ -59,7 +59,9 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 		return newInvalidError("state %v cannot be requested", request.State)
 	}
 	node = transaction.editNode(id)
-	node.State, node.IsErased = request.State, request.State == pb.NodeState_NODE_STATE_DESTROYED
+	if node.State, node.IsErased = request.State, request.State == pb.NodeState_NODE_STATE_DESTROYED; node.IsErased {
+		node.RegressedWatermarks = nil
+	}
 	return nil
 }
 
@@ -98,7 +100,7 @@ func (service *service) finishDecommissions() {
 		if IsActive(node) || node.IsErased || summary.GetReplicaCount() > 0 || !service.hasAllReports() {
 			continue
 		}
-		isErased := hlc.Timestamp(summary.GetErasedThrough()) == hlc.MaxTimestamp
+		isErased := service.hasNoRows(id) && node.RegressedWatermarks == nil
 		if IsRemoved(node) && !isErased {
 			continue
 		}
@@ -111,7 +113,7 @@ func (service *service) finishDecommissions() {
 		service.update(func(transaction *transaction) {
 			if transaction.getNode(id).State == node.State {
 				edited := transaction.editNode(id)
-				edited.State, edited.IsErased = pb.NodeState_NODE_STATE_DECOMMISSIONED, isErased
+				edited.State, edited.IsErased = pb.NodeState_NODE_STATE_DECOMMISSIONED, isErased && edited.RegressedWatermarks == nil
 			}
 		})
 	}

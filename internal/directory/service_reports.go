@@ -3,8 +3,9 @@ package directory
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -14,8 +15,11 @@ const missedReportCount = 4
 // nodeState is what the service knows of a node from its latest report.
 type nodeState struct {
 	// summary is nil before the first report.
-	summary *directorypb.NodeSummary
-	erasure *directorypb.ErasureReport
+	summary    *directorypb.NodeSummary
+	erasure    *directorypb.ErasureReport
+	watermarks *directorypb.Watermarks
+	// firstEpoch is above every epoch that an earlier process of the node has learned.
+	firstEpoch uint64
 	// reportTime is, before the first report, when the service learned of the node.
 	reportTime time.Duration
 	// sentSequence is the last record of the latest complete feed.
@@ -58,10 +62,11 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
-	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion {
+	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion ||
+		!proto.Equal(node.Retention, report.Retention) {
 		service.update(func(transaction *transaction) {
 			node := transaction.editNode(id)
-			node.Address, node.Zone, node.MaxVersion = report.Address, report.Zone, report.MaxVersion
+			node.Address, node.Zone, node.MaxVersion, node.Retention = report.Address, report.Zone, report.MaxVersion, report.Retention
 		})
 	}
 	for _, hint := range report.Hints {
@@ -79,7 +84,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 			}
 		})
 	}
-	service.queueFeed(report, respond)
+	service.observeWatermarks(report, respond)
 }
 
 // computeClusterLoad divides the load of all nodes among those that can take it.
@@ -100,25 +105,6 @@ func (service *service) computeClusterLoad() {
 	divisor := float64(max(load.NodeCount, 1))
 	load.MeanLeaderCount, load.MeanRequestRate, load.MeanBytes = load.MeanLeaderCount/divisor, load.MeanRequestRate/divisor, load.MeanBytes/divisor
 	service.clusterLoad = load
-}
-
-func (service *service) advanceErasure() {
-	var reports []*directorypb.ErasureReport
-	for _, node := range service.catalog.nodeIDs {
-		if !service.catalog.getNode(node).IsErased {
-			reports = append(reports, service.nodes[node].erasure)
-		}
-	}
-	watermark, isComplete := closeEpoch(service.erasureEpoch, reports)
-	if !isComplete {
-		return
-	}
-	service.erasureEpoch++
-	service.update(func(transaction *transaction) {
-		if watermark > hlc.Timestamp(transaction.getCluster().ErasedThrough) {
-			transaction.editCluster().ErasedThrough = uint64(watermark)
-		}
-	})
 }
 
 func (service *service) listSummaries() *directorypb.ServiceResponse {

@@ -81,6 +81,13 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 	if current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold) {
 		return oldTables, erasurePriority
 	}
+	// A tree whose threshold has stopped must not keep the rows of others in a table that a split has shared.
+	if current.gcThreshold < options.EraseThrough {
+		isOwn := func(live liveTable) bool { return current.span.ContainsSpan(live.file.Span) }
+		if shared := slices.DeleteFunc(slices.Clone(current.tables), isOwn); len(shared) > 0 {
+			return shared, erasurePriority
+		}
+	}
 	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxToleratedGarbageFraction ||
 		fraction >= maxGarbageFraction && !options.ToleratesGarbage {
 		return oldTables, defaultFanIn * fraction / maxGarbageFraction
@@ -152,7 +159,10 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	base := view.version // Keeping the view would keep its write buffers.
 	defer base.releaseVersion()
-	builder := &tableBuilder{engine: engine, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(), pace: engine.options.PaceCompaction}
+	builder := &tableBuilder{
+		engine: engine, span: base.span, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(),
+		pace: engine.options.PaceCompaction,
+	}
 	defer builder.releaseTable()
 	input := mergeInput{tombstones: base.published, span: base.span, timestamp: base.gcThreshold}
 	var others []liveTable

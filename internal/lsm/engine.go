@@ -22,6 +22,7 @@ import (
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 var (
@@ -49,6 +50,8 @@ type Options struct {
 	Random *rand.Rand
 	// PaceFlush and PaceCompaction run after each large write of such a task, and may block.
 	PaceFlush, PaceCompaction func(byteCount int)
+	// InspectMetadata lets a tree with a low GC threshold lower only the watermarks of its own keys.
+	InspectMetadata manifest.MetadataInspector
 }
 
 // Engine owns the trees of one node. It is safe for concurrent use, but the calls that create,
@@ -119,6 +122,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	if engine.manifest, records, err = manifest.Open(options.FS, options.Directory); err != nil {
 		return nil, nil, err
 	}
+	engine.manifest.SetMetadataInspector(options.InspectMetadata)
 	engine.tables = table.NewStore(table.Options{
 		FS: options.FS, Directory: options.Directory,
 		BlockCacheBytes: cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes),
@@ -310,17 +314,24 @@ func (engine *Engine) IsRemoved(shardID identity.ShardID, replicaID identity.Rep
 // GetErasedThrough returns a timestamp at which no version in any of the engine's files is hidden
 // or shadowed, or hlc.MaxTimestamp if it holds no shard. It does no I/O.
 func (engine *Engine) GetErasedThrough() hlc.Timestamp {
-	current, superseded := engine.manifest.GetErasedThrough()
-	return min(current, superseded, engine.files.getErasedThrough())
+	builder := watermark.NewBuilder(0)
+	engine.AddWatermarks(builder)
+	return builder.BuildMap().Base
 }
 
-// Reclaim removes obsolete tables, and rewrites the manifest if its superseded checkpoints keep
-// GetErasedThrough below eraseThrough. Call it periodically.
+// AddWatermarks adds those of the engine's files to builder. It does no I/O.
+func (engine *Engine) AddWatermarks(builder *watermark.Builder) {
+	engine.manifest.AddWatermarks(builder)
+	engine.files.addWatermarks(builder)
+}
+
+// Reclaim removes obsolete tables, and rewrites the manifest if its superseded checkpoints are
+// older than eraseThrough. Call it periodically.
 func (engine *Engine) Reclaim(eraseThrough hlc.Timestamp) error {
 	if err := engine.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	if _, superseded := engine.manifest.GetErasedThrough(); superseded < eraseThrough {
+	if engine.manifest.GetSupersededTimestamp() < eraseThrough {
 		return engine.manifest.Rewrite()
 	}
 	return nil

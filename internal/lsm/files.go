@@ -8,8 +8,10 @@ import (
 	"sync"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/manifest"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // tableFile is a file in the engine's directory. It is removed once neither the manifest nor
@@ -25,6 +27,8 @@ type tableFile struct {
 	wasObsolete bool
 	// erasedThrough is the file's watermark while no checkpoint accounts for it.
 	erasedThrough hlc.Timestamp
+	// keys contains the keys in the file. It is every key while they are unknown.
+	keys keyspan.Span
 }
 
 // fileSet tracks every table file, from before its creation until its removal is durable.
@@ -41,11 +45,11 @@ type fileSet struct {
 }
 
 // allocateFile returns a new file with one reference.
-func (set *fileSet) allocateFile(erasedThrough hlc.Timestamp) *tableFile {
+func (set *fileSet) allocateFile(keys keyspan.Span, erasedThrough hlc.Timestamp) *tableFile {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	set.lastNumber++
-	file := &tableFile{number: set.lastNumber, referenceCount: 1, erasedThrough: erasedThrough}
+	file := &tableFile{number: set.lastNumber, referenceCount: 1, keys: keys, erasedThrough: erasedThrough}
 	set.files[file.number] = file
 	return file
 }
@@ -55,7 +59,7 @@ func (set *fileSet) acquireFile(file *tableFile, erasedThrough hlc.Timestamp) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	file.referenceCount++
-	file.erasedThrough = max(file.erasedThrough, erasedThrough)
+	file.keys, file.erasedThrough = file.Span, max(file.erasedThrough, erasedThrough)
 }
 
 // releaseFiles drops one reference to each of files that is not nil, atomically.
@@ -78,15 +82,12 @@ func (set *fileSet) freezeFiles() {
 	set.isFrozen = true
 }
 
-// getErasedThrough returns the lowest watermark of any file.
-func (set *fileSet) getErasedThrough() hlc.Timestamp {
+func (set *fileSet) addWatermarks(builder *watermark.Builder) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	watermark := hlc.MaxTimestamp
 	for _, file := range set.files {
-		watermark = min(watermark, file.erasedThrough)
+		builder.AddSpan(file.keys, file.erasedThrough)
 	}
-	return watermark
 }
 
 func (set *fileSet) listObsoleteFiles(checkpoints *manifest.Manifest) []*tableFile {
@@ -160,6 +161,8 @@ func (engine *Engine) syncDirectory() error {
 // tableBuilder writes at most one table. The file is created with the first entry.
 type tableBuilder struct {
 	engine *Engine
+	// span contains the keys of the entries.
+	span keyspan.Span
 	// gcThreshold is the one that the entries were filtered with.
 	gcThreshold hlc.Timestamp
 	// erasedThrough is the watermark of the entries' source.
@@ -178,7 +181,7 @@ type tableBuilder struct {
 
 func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 	if builder.file == nil {
-		builder.file = builder.engine.files.allocateFile(builder.erasedThrough)
+		builder.file = builder.engine.files.allocateFile(builder.span, builder.erasedThrough)
 		id, compression := table.MakeID(builder.engine.tableSalt, builder.file.number), table.CompressionFast
 		if builder.isLongLived {
 			compression = table.CompressionSmall

@@ -137,7 +137,7 @@ type SnapshotWriter struct {
 
 // NewSnapshotWriter does no I/O. The caller ends the writer with Install or Abort.
 func (engine *Engine) NewSnapshotWriter(spec TreeSpec) *SnapshotWriter {
-	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, isLongLived: true}}
+	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, span: spec.Span, isLongLived: true}}
 }
 
 // WriteChunk stores the next chunk of a SnapshotReader. After an error the writer can only be aborted.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -185,13 +184,4 @@ func MergeChange(previous *manifestpb.Checkpoint, change *manifestpb.Change) *ma
 			return batch.MaxCommit <= update.TombstonesDroppedThrough
 		}),
 	}
-}
-
-// getErasedThrough returns the lowest watermark of the set's checkpoints.
-func (set checkpointSet) getErasedThrough() hlc.Timestamp {
-	watermark := hlc.MaxTimestamp
-	for _, checkpoint := range set {
-		watermark = min(watermark, hlc.Timestamp(checkpoint.ErasedThrough))
-	}
-	return watermark
 }

@@ -35,6 +35,7 @@ var ErrFailed = errors.New("manifest has failed")
 type Manifest struct {
 	fs        env.FS
 	directory string
+	inspector MetadataInspector
 
 	// fileMutex is held during I/O. It guards the fields below, and is taken before stateMutex.
 	fileMutex    sync.Mutex
@@ -49,9 +50,7 @@ type Manifest struct {
 	checkpoints     checkpointSet
 	removals        removalSet
 	referenceCounts map[table.Number]int
-	// supersededThrough is the lowest GC threshold among the superseded checkpoints in the
-	// file. Their metadata may hold the values of prepared writes above it.
-	supersededThrough hlc.Timestamp
+	superseded      supersededSet
 }
 
 // commitGroup is the set of commits that share one frame.
@@ -181,7 +180,7 @@ func (manifest *Manifest) applyChanges(changes []*manifestpb.Change) {
 		manifest.countReferences(manifest.checkpoints[shardID], 1)
 		manifest.countReferences(previous, -1)
 		if previous != nil && change.Kind != manifestpb.ChangeKind_CHANGE_KIND_COMPACT {
-			manifest.supersededThrough = min(manifest.supersededThrough, hlc.Timestamp(previous.GcThreshold))
+			manifest.addSuperseded(previous)
 		}
 	}
 }
@@ -240,7 +239,7 @@ func (manifest *Manifest) rewriteFile() error {
 	}
 	manifest.stateMutex.Lock()
 	defer manifest.stateMutex.Unlock()
-	manifest.supersededThrough = hlc.MaxTimestamp
+	manifest.superseded = supersededSet{erasedThrough: hlc.MaxTimestamp, oldestTimestamp: hlc.MaxTimestamp}
 	return nil
 }
 
@@ -263,14 +262,6 @@ func (manifest *Manifest) IsReferenced(number table.Number) bool {
 	manifest.stateMutex.Lock()
 	defer manifest.stateMutex.Unlock()
 	return manifest.referenceCounts[number] > 0
-}
-
-// GetErasedThrough returns the lowest erasure watermark of the current checkpoints, and that of
-// the superseded ones, which Rewrite removes. It does no I/O.
-func (manifest *Manifest) GetErasedThrough() (current, superseded hlc.Timestamp) {
-	manifest.stateMutex.Lock()
-	defer manifest.stateMutex.Unlock()
-	return manifest.checkpoints.getErasedThrough(), manifest.supersededThrough
 }
 
 // Close closes the file. Later commits fail.

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 const testPath = "/" + FileName
@@ -69,12 +70,15 @@ func TestRewriteErasesSupersededMetadata(t *testing.T) {
 	manifest, fileSystem := openTestManifest(t)
 	require.NoError(t, manifest.Commit(makeReplacement(1, 10, "prepared value")))
 	require.NoError(t, manifest.Commit(makeReplacement(1, 20, "")))
-	current, superseded := manifest.GetErasedThrough()
-	require.Equal(t, []hlc.Timestamp{20, 10}, []hlc.Timestamp{current, superseded})
+	getErasedThrough := func() hlc.Timestamp {
+		builder := watermark.NewBuilder(0)
+		manifest.AddWatermarks(builder)
+		return builder.BuildMap().Base
+	}
+	require.Equal(t, []hlc.Timestamp{10, 10}, []hlc.Timestamp{getErasedThrough(), manifest.GetSupersededTimestamp()})
 	require.Contains(t, string(fileSystem.ReadFile(testPath)), "prepared value")
 	require.NoError(t, manifest.Rewrite())
-	_, superseded = manifest.GetErasedThrough()
-	require.Equal(t, hlc.MaxTimestamp, superseded)
+	require.Equal(t, []hlc.Timestamp{20, hlc.MaxTimestamp}, []hlc.Timestamp{getErasedThrough(), manifest.GetSupersededTimestamp()})
 	require.NotContains(t, string(fileSystem.ReadFile(testPath)), "prepared value")
 }
 

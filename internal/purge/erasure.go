@@ -2,11 +2,13 @@ package purge
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // maxNamedNodeCount limits the node IDs in the text of a delay.
@@ -15,23 +17,55 @@ const maxNamedNodeCount = 10
 // Progress is the cluster's erasure progress at one moment. It is immutable.
 type Progress struct {
 	// Now is the node's time.
-	Now hlc.Timestamp
-	// ErasedThrough is the cluster's watermark.
-	ErasedThrough            hlc.Timestamp
+	Now                      hlc.Timestamp
 	History, ErasureDeadline time.Duration
 	Holds                    []*pb.GCHold
-	Nodes                    []directory.NodeStatus
+	// cluster holds the highest watermarks that all nodes have had together.
+	cluster watermark.Map
+	nodes   []nodeProgress
 }
 
-// GetProgress calls done with the current progress.
-func (service *Service) GetProgress(done func(*Progress)) {
+// nodeProgress describes a node that can hold rows.
+type nodeProgress struct {
+	id          uint32
+	isReachable bool
+	// reported is unlimited for an unreachable node, and regressed for one without a regression.
+	reported, regressed watermark.Map
+}
+
+// GetProgress calls done with the current progress. It needs the directory's leader.
+func (service *Service) GetProgress(done func(*Progress, *pb.Error)) {
 	options := &service.options
-	options.Directory.ListNodeStatuses(func(nodes []directory.NodeStatus) {
-		done(&Progress{
-			Now: options.Clock.GetPhysicalTime(), ErasedThrough: options.Directory.GetErasedThrough(),
-			History: options.History, ErasureDeadline: options.ErasureDeadline, Holds: service.GetSettings().Holds, Nodes: nodes,
-		})
+	options.Directory.GetErasureEvidence(func(evidence *directorypb.ErasureEvidence, failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+			return
+		}
+		progress := &Progress{
+			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
+			History: options.History, ErasureDeadline: options.ErasureDeadline, Holds: service.GetSettings().Holds,
+		}
+		for _, node := range evidence.Nodes {
+			progress.nodes = append(progress.nodes, nodeProgress{
+				id: node.NodeId, isReachable: node.Reported != nil, reported: convertLimit(node.Reported), regressed: convertLimit(node.Regressed),
+			})
+		}
+		done(progress, nil)
 	})
+}
+
+func convertLimit(message *directorypb.Watermarks) watermark.Map {
+	if message == nil {
+		return watermark.MakeUnlimited()
+	}
+	return message.ToMap()
+}
+
+// coversPurge reports whether files with the given watermarks hold no version that purge removes.
+func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
+	commit := hlc.Timestamp(purge.CommitTimestamp)
+	return commit <= marks.Base && (len(marks.Lagging) == 0 ||
+		!slices.ContainsFunc(purge.Spans, func(span *pb.Span) bool { return marks.GetLowestIn(span.GetKeySpan()) < commit }))
 }
 
 // DescribeErasure sets the state, deadline and delays of purge.
@@ -42,22 +76,24 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
 	}
+	wasErased := coversPurge(progress.cluster, purge)
 	var unreachable, compacting []uint32
-	for _, node := range directory.FindErasureDelays(progress.Nodes, commit) {
-		if node.Summary == nil {
-			unreachable = append(unreachable, node.Record.Id)
-		} else {
-			compacting = append(compacting, node.Record.Id)
+	for _, node := range progress.nodes {
+		hasRows := !coversPurge(node.reported, purge) || !coversPurge(node.regressed, purge)
+		if !node.isReachable && (hasRows || !wasErased) {
+			unreachable = append(unreachable, node.id)
+		} else if hasRows {
+			compacting = append(compacting, node.id)
 		}
 	}
-	if commit <= progress.ErasedThrough {
-		if len(compacting) > 0 {
-			addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, compacting,
-				"the rows were erased, but older files have reappeared on %s, and are being rewritten", formatNodes(compacting))
-		} else {
+	if wasErased {
+		restored := slices.Sorted(slices.Values(slices.Concat(unreachable, compacting)))
+		if len(restored) == 0 {
 			purge.State = pb.PurgeState_PURGE_STATE_ERASED
+			return
 		}
-		return
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, restored,
+			"the rows were erased, but older files have reappeared on %s, and their rewrite is not confirmed yet", formatNodes(restored))
 	}
 	if historyEnd := commit.Add(progress.History); progress.Now < historyEnd {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY, nil,

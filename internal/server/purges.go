@@ -124,9 +124,7 @@ func (service *purgeService) waitForReceipt(ctx context.Context, request *pb.Get
 }
 
 func (server *Server) describeErasure(ctx context.Context, purges ...*pb.Purge) error {
-	progress, err := callOnLoop(ctx, server, func(done func(*purge.Progress, *pb.Error)) {
-		server.node.Purges.GetProgress(func(progress *purge.Progress) { done(progress, nil) })
-	})
+	progress, err := callOnLoop(ctx, server, server.node.Purges.GetProgress)
 	if err != nil {
 		return err
 	}

@@ -159,7 +159,12 @@ func TestRestoredDiskIsReportedAndErasedAtOnce(t *testing.T) {
 			receipt, observer := &pb.Purge{CommitTimestamp: uint64(commit)}, scenario.listVoters()[0]
 			_ = scenario.waitForCall(func(done func(*pb.Error)) {
 				observer.process.Post(func() {
-					observer.node.Purges.GetProgress(func(progress *purge.Progress) { progress.DescribeErasure(receipt); done(nil) })
+					observer.node.Purges.GetProgress(func(progress *purge.Progress, failure *pb.Error) {
+						if failure == nil {
+							progress.DescribeErasure(receipt)
+						}
+						done(failure)
+					})
 				})
 			})
 			return receipt

@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -181,7 +182,8 @@ func (store *Store) saveLossRecord() {
 func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	options := store.options
 	engineOptions := lsm.Options{
-		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"), Random: options.Random,
+		InspectMetadata: shard.InspectMetadata,
+		FS:              reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, "tables"), Random: options.Random,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {

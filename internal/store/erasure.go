@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/watermark"
 )
 
 // The time between the end of the history and the erasure deadline is divided into eight equal
@@ -21,19 +22,27 @@ import (
 // and three reporting epochs.
 const minErasureReserve = 8 * time.Second
 
+type erasureState struct {
+	// lowest holds the lowest watermarks since TakeWatermarks last ran.
+	lowest watermark.Map
+	// reportedErasedThrough is the base of the cluster's watermarks.
+	reportedErasedThrough hlc.Timestamp
+	gcHold                hlc.Timestamp
+}
+
 func (store *Store) getErasureSlack() time.Duration {
 	return (store.options.ErasureDeadline - store.options.History) / 8
 }
 
 // getErasureTarget returns the watermark that every file of the node should have reached by now.
 func (store *Store) getErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
-	return max(store.getScheduledErasureTarget(physicalTime), store.maintenance.reportedErasedThrough)
+	return max(store.getScheduledErasureTarget(physicalTime), store.maintenance.erasure.reportedErasedThrough)
 }
 
-// SetReportedErasedThrough tells the store the cluster's watermark. Only files from an old copy of
-// the disk are below it, and the store erases those without waiting for its schedule.
-func (store *Store) SetReportedErasedThrough(watermark hlc.Timestamp) {
-	store.maintenance.reportedErasedThrough = watermark
+// SetReportedErasedThrough tells the store the base of the cluster's watermarks. The store erases files
+// that are below it, as those from an old copy of the disk are, without waiting for its schedule.
+func (store *Store) SetReportedErasedThrough(base hlc.Timestamp) {
+	store.maintenance.erasure.reportedErasedThrough = base
 }
 
 // getScheduledErasureTarget returns the watermark that the erasure deadline requires by now.
@@ -84,7 +93,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	}
 	interval := store.getGCInterval()
 	threshold := physicalTime.Add(-store.options.History)
-	if hold := store.maintenance.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
+	if hold := store.maintenance.erasure.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
 		threshold = min(threshold, hold)
 	}
 	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold {
@@ -94,29 +103,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 }
 
 // SetGCHold keeps the shards that this node leads readable at timestamp. Zero releases the hold.
-func (store *Store) SetGCHold(timestamp hlc.Timestamp) { store.maintenance.gcHold = timestamp }
+func (store *Store) SetGCHold(timestamp hlc.Timestamp) { store.maintenance.erasure.gcHold = timestamp }
 
 // SetClusterVersion makes the shards that this node leads enable the apply behavior of version.
 func (store *Store) SetClusterVersion(version uint32) { store.maintenance.clusterVersion = version }
-
-// GetErasedThrough returns the node's watermark: none of its files holds a version that is deleted
-// or overwritten at that timestamp. It is MaxTimestamp if the node holds no data.
-func (store *Store) GetErasedThrough() hlc.Timestamp {
-	watermark := min(store.engine.GetErasedThrough(), store.log.GetLowestTimestamp())
-	for _, snapshot := range store.incoming {
-		watermark = min(watermark, snapshot.erasedThrough)
-	}
-	return watermark
-}
-
-func (store *Store) sampleErasedThrough() {
-	store.maintenance.lowestErasedThrough = min(store.maintenance.lowestErasedThrough, store.GetErasedThrough())
-}
-
-// TakeErasedThrough returns the lowest watermark since the previous call, or zero on the first.
-func (store *Store) TakeErasedThrough() hlc.Timestamp {
-	current := store.GetErasedThrough()
-	lowest := min(store.maintenance.lowestErasedThrough, current)
-	store.maintenance.lowestErasedThrough = current
-	return lowest
-}

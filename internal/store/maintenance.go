@@ -34,12 +34,8 @@ type maintenanceState struct {
 	// nextRewriteBytes is the log's WrittenBytes from which uncommitted entries may be rewritten again.
 	nextRewriteBytes uint64
 
-	gcHold         hlc.Timestamp
 	clusterVersion uint32
-	// lowestErasedThrough is the lowest watermark since TakeErasedThrough last ran.
-	lowestErasedThrough hlc.Timestamp
-	// reportedErasedThrough is the cluster's watermark.
-	reportedErasedThrough hlc.Timestamp
+	erasure        erasureState
 }
 
 func (store *Store) runMaintenance() {

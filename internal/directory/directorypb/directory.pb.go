@@ -917,10 +917,8 @@ type NodeSummary struct {
 	IsDraining         bool    `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The replicas that neither vote nor answer until they have caught up.
 	UnverifiedShardIds []uint64 `protobuf:"varint,10,rep,packed,name=unverified_shard_ids,json=unverifiedShardIds,proto3" json:"unverified_shard_ids,omitempty"`
-	// The node's erasure watermark.
-	ErasedThrough uint64 `protobuf:"fixed64,11,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1021,13 +1019,6 @@ func (x *NodeSummary) GetUnverifiedShardIds() []uint64 {
 		return x.UnverifiedShardIds
 	}
 	return nil
-}
-
-func (x *NodeSummary) GetErasedThrough() uint64 {
-	if x != nil {
-		return x.ErasedThrough
-	}
-	return 0
 }
 
 // ShardUsage is measured by the shard's leader.
@@ -1156,12 +1147,11 @@ type ErasureReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest epoch that the node has learned.
 	Epoch uint64 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The epoch that it learned before, and its lowest watermark between the two.
-	PreviousEpoch   uint64      `protobuf:"fixed64,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
-	LowestWatermark uint64      `protobuf:"fixed64,3,opt,name=lowest_watermark,json=lowestWatermark,proto3" json:"lowest_watermark,omitempty"`
-	Lowest          *Watermarks `protobuf:"bytes,4,opt,name=lowest,proto3" json:"lowest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The epoch that it learned before, and its lowest watermarks between the two.
+	PreviousEpoch uint64      `protobuf:"fixed64,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
+	Lowest        *Watermarks `protobuf:"bytes,3,opt,name=lowest,proto3" json:"lowest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ErasureReport) Reset() {
@@ -1204,13 +1194,6 @@ func (x *ErasureReport) GetEpoch() uint64 {
 func (x *ErasureReport) GetPreviousEpoch() uint64 {
 	if x != nil {
 		return x.PreviousEpoch
-	}
-	return 0
-}
-
-func (x *ErasureReport) GetLowestWatermark() uint64 {
-	if x != nil {
-		return x.LowestWatermark
 	}
 	return 0
 }
@@ -2374,7 +2357,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\x98\x03\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xf1\x02\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -2387,8 +2370,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vis_draining\x18\t \x01(\bR\n" +
 	"isDraining\x120\n" +
 	"\x14unverified_shard_ids\x18\n" +
-	" \x03(\x04R\x12unverifiedShardIds\x12%\n" +
-	"\x0eerased_through\x18\v \x01(\x06R\rerasedThrough\"`\n" +
+	" \x03(\x04R\x12unverifiedShardIds\"`\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
@@ -2398,12 +2380,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xb2\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x87\x01\n" +
 	"\rErasureReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12%\n" +
-	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x12)\n" +
-	"\x10lowest_watermark\x18\x03 \x01(\x06R\x0flowestWatermark\x129\n" +
-	"\x06lowest\x18\x04 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\"\x99\x05\n" +
+	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
+	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\"\x99\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

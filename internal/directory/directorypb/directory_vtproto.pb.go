@@ -920,12 +920,6 @@ func (m *NodeSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ErasedThrough != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ErasedThrough))
-		i--
-		dAtA[i] = 0x59
-	}
 	if len(m.UnverifiedShardIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnverifiedShardIds {
@@ -1140,13 +1134,7 @@ func (m *ErasureReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x22
-	}
-	if m.LowestWatermark != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LowestWatermark))
-		i--
-		dAtA[i] = 0x19
+		dAtA[i] = 0x1a
 	}
 	if m.PreviousEpoch != 0 {
 		i -= 8
@@ -2710,9 +2698,6 @@ func (m *NodeSummary) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.ErasedThrough != 0 {
-		n += 9
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2765,9 +2750,6 @@ func (m *ErasureReport) SizeVT() (n int) {
 		n += 9
 	}
 	if m.PreviousEpoch != 0 {
-		n += 9
-	}
-	if m.LowestWatermark != 0 {
 		n += 9
 	}
 	if m.Lowest != nil {
@@ -5474,16 +5456,6 @@ func (m *NodeSummary) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedShardIds", wireType)
 			}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ErasedThrough", wireType)
-			}
-			m.ErasedThrough = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5764,16 +5736,6 @@ func (m *ErasureReport) UnmarshalVT(dAtA []byte) error {
 			m.PreviousEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LowestWatermark", wireType)
-			}
-			m.LowestWatermark = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LowestWatermark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lowest", wireType)
 			}
@@ -10898,16 +10860,6 @@ func (m *NodeSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedShardIds", wireType)
 			}
-		case 11:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ErasedThrough", wireType)
-			}
-			m.ErasedThrough = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ErasedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11188,16 +11140,6 @@ func (m *ErasureReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.PreviousEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LowestWatermark", wireType)
-			}
-			m.LowestWatermark = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LowestWatermark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lowest", wireType)
 			}

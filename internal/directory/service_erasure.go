@@ -1,0 +1,180 @@
+package directory
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// The cluster's watermarks never decrease. A node that reports lower ones, as after its disk was
+// restored, has regressed. Its record says so from before the report is answered, whatever becomes of
+// the node or the service, until an epoch that began later shows that no node has such files.
+
+// maxWatermarkBytes bounds the lagging spans in the cluster record, which every write replaces.
+const maxWatermarkBytes = 256 << 10
+
+// GetErasureEvidence calls done with evidence that includes every regression whose report the
+// service answered before the call.
+func (directory *Directory) GetErasureEvidence(done func(*directorypb.ErasureEvidence, *pb.Error)) {
+	directory.callService(&directorypb.ServiceRequest{GetErasureEvidence: true}, callTimeout, func(response *directorypb.ServiceResponse) {
+		done(response.ErasureEvidence, response.Error)
+	})
+}
+
+// GetWatermarks returns this node's copy of the cluster's watermarks, lowered by every regression.
+func (directory *Directory) GetWatermarks() watermark.Map {
+	marks := directory.catalog.getCluster().GetWatermarkMap()
+	for _, node := range directory.ListNodes() {
+		if node.RegressedWatermarks != nil {
+			marks = watermark.ComputeMin(marks, node.RegressedWatermarks.ToMap())
+		}
+	}
+	return marks
+}
+
+// collectErasureEvidence first confirms the leadership, so that no later service has recorded a regression.
+func (service *service) collectErasureEvidence(respond func(*directorypb.ServiceResponse)) {
+	service.options.Store.ReadState(identity.DirectoryShardID, nil, func(_ *shard.State, failure *pb.Error) {
+		if failure != nil || !service.isServing() {
+			respond(&directorypb.ServiceResponse{Redirect: service.directory.GetSeed()})
+			return
+		}
+		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.getCluster().GetWatermarkMap())}
+		hasAllReports := service.hasAllReports()
+		for _, node := range service.catalog.listNodes() {
+			described := &directorypb.NodeEvidence{NodeId: node.Id, Regressed: node.RegressedWatermarks}
+			switch id := identity.NodeID(node.Id); {
+			case node.IsErased:
+				continue
+			case service.getSummary(id) != nil:
+				described.Reported = service.nodes[id].watermarks
+			case !hasAllReports: // It may merely be late.
+				described.Reported = evidence.Cluster
+			}
+			evidence.Nodes = append(evidence.Nodes, described)
+		}
+		respond(&directorypb.ServiceResponse{ErasureEvidence: evidence})
+	})
+}
+
+// observeWatermarks answers report, after it has durably recorded the node's regression, if any.
+func (service *service) observeWatermarks(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
+	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
+	node := service.catalog.getNode(id)
+	assumed := watermark.ComputeMax(service.catalog.getCluster().GetWatermarkMap(), service.epochWatermarks)
+	if node.IsErased || !IsActive(node) && service.hasNoRows(id) { // The write of IsErased may be in flight.
+		assumed = watermark.MakeUnlimited()
+	}
+	service.nodes[id].watermarks = report.Watermarks
+	isRegressed := marks.IsBelow(assumed)
+	if isRegressed || report.Erasure == nil && !node.IsErased {
+		service.fenceEpoch(id)
+	}
+	if !isRegressed || node.RegressedWatermarks != nil && service.erasureWriteCount == 0 && !marks.IsBelow(node.RegressedWatermarks.ToMap()) {
+		service.queueFeed(report, respond)
+		return
+	}
+	service.options.Logger.Warn("a node has files that are older than the reported erasure", "node", id, "erased_through", marks.GetLowest())
+	service.writeErasure(func(transaction *transaction) {
+		edited := transaction.editNode(id)
+		if edited.RegressedWatermarks != nil {
+			marks = watermark.ComputeMin(marks, edited.RegressedWatermarks.ToMap())
+		}
+		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, marks))
+	}, func(redirect *directorypb.ServiceResponse) {
+		if redirect != nil {
+			respond(redirect)
+		} else {
+			service.queueFeed(report, respond)
+		}
+	})
+}
+
+// fenceEpoch skips an epoch, so that no result depends on a report that node made before now. An
+// earlier process of the node, whose reports may still be in flight, may have had another disk.
+func (service *service) fenceEpoch(node identity.NodeID) {
+	service.erasureEpoch += 2
+	service.nodes[node].firstEpoch = service.erasureEpoch
+}
+
+// hasNoRows reports whether the latest process of node that the service knows of has reported that.
+func (service *service) hasNoRows(node identity.NodeID) bool {
+	state := service.nodes[node]
+	return service.getSummary(node) != nil && state.watermarks.ToMap().GetLowest() == hlc.MaxTimestamp &&
+		state.erasure.GetEpoch() >= max(state.firstEpoch, service.id)
+}
+
+// writeErasure changes records, and calls done with nil or a redirect. No epoch ends in the meantime,
+// because the change may add a node to it.
+func (service *service) writeErasure(apply func(*transaction), done func(redirect *directorypb.ServiceResponse)) {
+	service.erasureWriteCount++
+	service.submit(operation{
+		apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			apply(transaction)
+			return nil
+		},
+		respond: func(redirect *directorypb.ServiceResponse) {
+			service.erasureWriteCount--
+			done(redirect)
+		},
+	})
+}
+
+func (service *service) advanceErasure() {
+	var reports []*directorypb.ErasureReport
+	var regressedIDs []identity.NodeID
+	for _, id := range service.catalog.nodeIDs {
+		if node := service.catalog.getNode(id); !node.IsErased {
+			if reports = append(reports, service.nodes[id].erasure); node.RegressedWatermarks != nil {
+				regressedIDs = append(regressedIDs, id)
+			}
+		}
+	}
+	result, isComplete := closeEpoch(service.erasureEpoch, reports)
+	if !isComplete || service.erasureWriteCount > 0 {
+		return
+	}
+	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, result
+	previous := service.catalog.getCluster().GetWatermarkMap()
+	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(result) {
+		return
+	}
+	service.writeErasure(func(transaction *transaction) {
+		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, result))
+		if !result.IsBelow(previous) {
+			for _, id := range regressedIDs {
+				transaction.editNode(id).RegressedWatermarks = nil
+			}
+		}
+	}, func(*directorypb.ServiceResponse) {})
+}
+
+// raiseWatermarks returns previous, raised towards result as far as maxWatermarkBytes permits.
+func raiseWatermarks(previous, result watermark.Map) watermark.Map {
+	for _, bound := range []watermark.Map{result, result.Coarsen()} {
+		if raised := watermark.ComputeMax(previous, bound); directorypb.NewWatermarks(raised).SizeVT() <= maxWatermarkBytes {
+			return raised
+		}
+	}
+	return watermark.ComputeMax(previous, watermark.Map{Base: result.GetLowest()})
+}
+
+// forgetReplacedDisks ends the regression of a node that ran after its disk was declared destroyed,
+// once a new node has joined at its address. That is the remedy that the node prints as it stops.
+func (service *service) forgetReplacedDisks() {
+	nodes := service.catalog.listNodes()
+	for index, node := range nodes {
+		if node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased &&
+			slices.ContainsFunc(nodes[index+1:], func(later *directorypb.NodeRecord) bool { return later.Address == node.Address }) {
+			service.update(func(transaction *transaction) {
+				edited := transaction.editNode(identity.NodeID(node.Id))
+				edited.IsErased, edited.RegressedWatermarks = true, nil
+			})
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package manifest
+
+import (
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/watermark"
+)
+
+// MetadataInspector returns the erasure watermark of the values in a checkpoint's metadata, whose keys
+// may lie outside the checkpoint's span, and the checkpoint's highest timestamp.
+type MetadataInspector func(metadata []byte) (erasedThrough, highestTimestamp hlc.Timestamp)
+
+// SetMetadataInspector is called before the first commit. Without an inspector, both of its results are
+// taken to be the checkpoint's GC threshold.
+func (manifest *Manifest) SetMetadataInspector(inspector MetadataInspector) {
+	manifest.inspector = inspector
+}
+
+func (manifest *Manifest) inspectCheckpoint(checkpoint *manifestpb.Checkpoint) (erasedThrough, highestTimestamp hlc.Timestamp) {
+	if manifest.inspector != nil {
+		erasedThrough, highestTimestamp = manifest.inspector(checkpoint.Metadata)
+	}
+	threshold := hlc.Timestamp(checkpoint.GcThreshold)
+	return max(erasedThrough, threshold), max(highestTimestamp, threshold)
+}
+
+// supersededSet describes the superseded checkpoints in the file.
+type supersededSet struct {
+	// erasedThrough is the watermark of their metadata.
+	erasedThrough hlc.Timestamp
+	// oldestTimestamp is at most that, and at most the highest timestamp of each.
+	oldestTimestamp hlc.Timestamp
+}
+
+func (manifest *Manifest) addSuperseded(checkpoint *manifestpb.Checkpoint) {
+	erasedThrough, highestTimestamp := manifest.inspectCheckpoint(checkpoint)
+	set := &manifest.superseded
+	set.erasedThrough, set.oldestTimestamp = min(set.erasedThrough, erasedThrough), min(set.oldestTimestamp, erasedThrough, highestTimestamp)
+}
+
+// GetSupersededTimestamp returns the age of the superseded checkpoints, which Rewrite removes, or
+// MaxTimestamp. It is at most their watermark.
+func (manifest *Manifest) GetSupersededTimestamp() hlc.Timestamp {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	return manifest.superseded.oldestTimestamp
+}
+
+// AddWatermarks adds those of the file and of its checkpoints' tables to builder. It does no I/O.
+func (manifest *Manifest) AddWatermarks(builder *watermark.Builder) {
+	manifest.stateMutex.Lock()
+	defer manifest.stateMutex.Unlock()
+	builder.AddAllKeys(manifest.superseded.erasedThrough)
+	for _, checkpoint := range manifest.checkpoints {
+		erasedThrough := hlc.Timestamp(checkpoint.ErasedThrough)
+		if builder.AddSpan(keyspan.Span{Start: checkpoint.Start, End: checkpoint.End}, erasedThrough); builder.IsLagging(erasedThrough) {
+			metadataErasedThrough, _ := manifest.inspectCheckpoint(checkpoint)
+			builder.AddAllKeys(metadataErasedThrough)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+// Package watermark describes, key by key, how far a set of files is erased.
+package watermark
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// Span is the watermark of a span of keys.
+type Span struct {
+	keyspan.Span
+	Timestamp hlc.Timestamp
+}
+
+// Map gives each key a watermark: a timestamp at which no file holds a hidden or shadowed version of
+// the key. It is immutable. The zero Map asserts nothing.
+type Map struct {
+	// Base is the watermark of the keys outside Lagging.
+	Base hlc.Timestamp
+	// Lagging is disjoint, in key order, and below Base.
+	Lagging []Span
+}
+
+// MakeUnlimited returns the watermarks of no files.
+func MakeUnlimited() Map { return Map{Base: hlc.MaxTimestamp} }
+
+// listFrom returns the lagging spans that end after key.
+func (marks Map) listFrom(key []byte) []Span {
+	return marks.Lagging[sort.Search(len(marks.Lagging), func(index int) bool { return marks.Lagging[index].EndsAfter(key) }):]
+}
+
+func (marks Map) getAtKey(key []byte) hlc.Timestamp {
+	if spans := marks.listFrom(key); len(spans) > 0 && spans[0].ContainsKey(key) {
+		return spans[0].Timestamp
+	}
+	return marks.Base
+}
+
+// GetLowestIn returns the lowest watermark of the keys in span, which is not empty.
+func (marks Map) GetLowestIn(span keyspan.Span) hlc.Timestamp {
+	lowest := marks.Base
+	for _, lagging := range marks.listFrom(span.Start) {
+		if !span.EndsAfter(lagging.Start) {
+			break
+		}
+		lowest = min(lowest, lagging.Timestamp)
+	}
+	return lowest
+}
+
+// GetLowest returns the lowest watermark of any key.
+func (marks Map) GetLowest() hlc.Timestamp { return marks.GetLowestIn(keyspan.Span{}) }
+
+// IsBelow reports whether some key has a lower watermark than in other.
+func (marks Map) IsBelow(other Map) bool {
+	return slices.ContainsFunc(listBounds(marks, other), func(key []byte) bool { return marks.getAtKey(key) < other.getAtKey(key) })
+}
+
+// Coarsen returns a lower bound of marks in which no two lagging spans are adjacent.
+func (marks Map) Coarsen() Map {
+	result := Map{Base: marks.Base}
+	for _, span := range marks.Lagging {
+		if last := len(result.Lagging) - 1; last >= 0 && bytes.Equal(result.Lagging[last].End, span.Start) {
+			result.Lagging[last].End, result.Lagging[last].Timestamp = span.End, min(result.Lagging[last].Timestamp, span.Timestamp)
+		} else {
+			result.Lagging = append(result.Lagging, span)
+		}
+	}
+	return result
+}
+
+// ComputeMin returns each key's lowest watermark in maps.
+func ComputeMin(maps ...Map) Map {
+	switch len(maps) {
+	case 0:
+		return MakeUnlimited()
+	case 1:
+		return maps[0]
+	}
+	left, right := ComputeMin(maps[:len(maps)/2]...), ComputeMin(maps[len(maps)/2:]...)
+	return combineMaps(left, right, func(first, second hlc.Timestamp) hlc.Timestamp { return min(first, second) })
+}
+
+// ComputeMax returns each key's higher watermark in left and right.
+func ComputeMax(left, right Map) Map {
+	return combineMaps(left, right, func(first, second hlc.Timestamp) hlc.Timestamp { return max(first, second) })
+}
+
+func combineMaps(left, right Map, combine func(hlc.Timestamp, hlc.Timestamp) hlc.Timestamp) Map {
+	result := Map{Base: combine(left.Base, right.Base)}
+	if len(left.Lagging)+len(right.Lagging) == 0 {
+		return result
+	}
+	bounds := append(listBounds(left, right), nil)
+	for index, start := range bounds[:len(bounds)-1] {
+		timestamp, last := combine(left.getAtKey(start), right.getAtKey(start)), len(result.Lagging)-1
+		switch {
+		case timestamp == result.Base:
+		case last >= 0 && result.Lagging[last].Timestamp == timestamp && bytes.Equal(result.Lagging[last].End, start):
+			result.Lagging[last].End = bounds[index+1]
+		default:
+			result.Lagging = append(result.Lagging, Span{keyspan.Span{Start: start, End: bounds[index+1]}, timestamp})
+		}
+	}
+	return result
+}
+
+// listBounds returns, in order, the empty key and each key at which left or right changes.
+func listBounds(left, right Map) [][]byte {
+	bounds := [][]byte{nil}
+	for _, span := range slices.Concat(left.Lagging, right.Lagging) {
+		bounds = append(bounds, span.Start, span.End)
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	return slices.CompactFunc(bounds, bytes.Equal)
+}
+
+// Builder collects the watermarks of files.
+type Builder struct {
+	bound, base hlc.Timestamp
+	lagging     []Map
+}
+
+// NewBuilder returns a builder that keeps only the spans whose watermark is below bound. The others
+// lower the base, so a Map is one timestamp while no file is behind.
+func NewBuilder(bound hlc.Timestamp) *Builder { return &Builder{bound: bound, base: hlc.MaxTimestamp} }
+
+// IsLagging reports whether AddSpan limits timestamp to its span.
+func (builder *Builder) IsLagging(timestamp hlc.Timestamp) bool { return timestamp < builder.bound }
+
+// AddAllKeys adds a file that may hold any key.
+func (builder *Builder) AddAllKeys(timestamp hlc.Timestamp) {
+	builder.base = min(builder.base, timestamp)
+}
+
+// AddSpan adds a file that holds only keys of span, which is not empty.
+func (builder *Builder) AddSpan(span keyspan.Span, timestamp hlc.Timestamp) {
+	if builder.IsLagging(timestamp) && !span.Equal(keyspan.Span{}) {
+		builder.lagging = append(builder.lagging, Map{Base: hlc.MaxTimestamp, Lagging: []Span{{span, timestamp}}})
+	} else {
+		builder.AddAllKeys(timestamp)
+	}
+}
+
+// BuildMap returns a lower bound of what was added.
+func (builder *Builder) BuildMap() Map {
+	return ComputeMin(Map{Base: builder.base}, ComputeMin(builder.lagging...))
+}
