@@ -606,7 +606,7 @@ type PurgeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Makes the purge idempotent for as long as its receipt is kept.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Permits a purge above the cluster's size and shard count limits.
+	// Permits a purge above the cluster's size and shard count limits. It needs the allow-large permission.
 	AllowLarge bool `protobuf:"varint,2,opt,name=allow_large,json=allowLarge,proto3" json:"allow_large,omitempty"`
 	// The authenticated caller. The server overwrites it.
 	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
@@ -1255,11 +1255,13 @@ type Request struct {
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// If set, the node makes one attempt on its own replica instead of forwarding and retrying.
 	// A direct read lies within one shard, and a direct write has an ID and its cutoff.
-	Direct        bool                 `protobuf:"varint,2,opt,name=direct,proto3" json:"direct,omitempty"`
-	Write         *WriteRequest        `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
-	Get           *GetRequest          `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
-	Scan          *ScanRequest         `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
-	GetTimestamp  *GetTimestampRequest `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
+	Direct       bool                 `protobuf:"varint,2,opt,name=direct,proto3" json:"direct,omitempty"`
+	Write        *WriteRequest        `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
+	Get          *GetRequest          `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
+	Scan         *ScanRequest         `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
+	GetTimestamp *GetTimestampRequest `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
+	// The authenticated caller. The server overwrites it.
+	Principal     string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1336,13 @@ func (x *Request) GetGetTimestamp() *GetTimestampRequest {
 		return x.GetTimestamp
 	}
 	return nil
+}
+
+func (x *Request) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 // Response answers one Request with either error or the operation's result.
@@ -2057,14 +2066,15 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\x84\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xa2\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12/\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.tidemark.v1.WriteRequestR\x05write\x12)\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.tidemark.v1.GetRequestR\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.tidemark.v1.ScanRequestR\x04scan\x12E\n" +
-	"\rget_timestamp\x18\x06 \x01(\v2 .tidemark.v1.GetTimestampRequestR\fgetTimestamp\"\x97\x02\n" +
+	"\rget_timestamp\x18\x06 \x01(\v2 .tidemark.v1.GetTimestampRequestR\fgetTimestamp\x12\x1c\n" +
+	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\x97\x02\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x120\n" +

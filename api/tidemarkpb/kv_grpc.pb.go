@@ -47,6 +47,7 @@ type KeyValueClient interface {
 	// Stream carries the same operations in batches. Responses arrive in any order.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[RequestBatch, ResponseBatch], error)
 	// GetRoutes returns the node's view of the shards, for clients that route requests themselves.
+	// Unless the caller is a monitor or administrator, all routes are clipped to its spans.
 	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error)
 }
 
@@ -141,6 +142,7 @@ type KeyValueServer interface {
 	// Stream carries the same operations in batches. Responses arrive in any order.
 	Stream(grpc.BidiStreamingServer[RequestBatch, ResponseBatch]) error
 	// GetRoutes returns the node's view of the shards, for clients that route requests themselves.
+	// Unless the caller is a monitor or administrator, all routes are clipped to its spans.
 	GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error)
 	mustEmbedUnimplementedKeyValueServer()
 }

@@ -51,6 +51,11 @@ type ShardRequest struct {
 	WaitForCommit uint64 `protobuf:"fixed64,13,opt,name=wait_for_commit,json=waitForCommit,proto3" json:"wait_for_commit,omitempty"`
 	// Return the result of the write whose home key is key, or no response if it has not been logged.
 	FindResult *ResultQuery `protobuf:"bytes,20,opt,name=find_result,json=findResult,proto3" json:"find_result,omitempty"`
+	// Fail while a cross-shard write that was logged at or below this timestamp is undecided. Otherwise
+	// return the highest timestamp of an undecided one, or zero.
+	CheckDecidedThrough uint64 `protobuf:"fixed64,30,opt,name=check_decided_through,json=checkDecidedThrough,proto3" json:"check_decided_through,omitempty"`
+	// The user on whose behalf request is made, if the cluster uses TLS.
+	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
 	Relay         *Relay `protobuf:"bytes,14,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -183,6 +188,20 @@ func (x *ShardRequest) GetFindResult() *ResultQuery {
 		return x.FindResult
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetCheckDecidedThrough() uint64 {
+	if x != nil {
+		return x.CheckDecidedThrough
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
 }
 
 func (x *ShardRequest) GetRelay() *Relay {
@@ -444,7 +463,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\x82\x05\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xd4\x05\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -463,7 +482,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12&\n" +
 	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
-	"findResult\x124\n" +
+	"findResult\x122\n" +
+	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12\x1c\n" +
+	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"{\n" +
 	"\vResultQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12%\n" +
