@@ -18,8 +18,8 @@ import (
 // prepared parts block the reads of their keys.
 const prepareTimeout = 3 * time.Second
 
-// commit drives one pending write on the leader of its home shard: prepare, decide, resolve,
-// respond, finish. Every step is idempotent and the first logged decision is final, so a new
+// commit drives one pending write on the leader of its home shard: prepare, decide, order,
+// resolve, finish. Every step is idempotent and the first logged decision is final, so a new
 // leader starts again from the pending record, even while an old one still runs.
 type commit struct {
 	led     *ledShard
@@ -43,11 +43,11 @@ func (led *ledShard) startCommit(pending *shard.PendingWrite) {
 	slices.SortFunc(commit.mutations, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 	led.commits[pending.GetRequestID()] = commit
 	led.coordinator.stats.ActiveCrossShardCount++
-	// The home shard prepares and resolves its own part with the pending record and the decision.
-	if homeSpan := led.state.Descriptor.GetKeySpan(); pending.IsDecided() {
-		commit.resolve(pending, homeSpan)
+	// The home shard has prepared its own part with the pending record.
+	if pending.IsDecided() {
+		commit.executeDecision(pending, led.state.Descriptor)
 	} else {
-		commit.prepare(pending, homeSpan)
+		commit.prepare(pending, led.state.Descriptor.GetKeySpan())
 	}
 }
 
@@ -60,8 +60,8 @@ func (commit *commit) beginStep(timeout time.Duration) *job {
 	return commit.job
 }
 
-// proposeOnParticipants logs a command on each shard that holds a key of the write outside homeSpan.
-func (commit *commit) proposeOnParticipants(job *job, homeSpan keyspan.Span, buildCommand func(keyspan.Span) *shardpb.Command,
+// proposeOnShards logs a command on each shard that holds a key of the write in regions.
+func (commit *commit) proposeOnShards(job *job, regions []keyspan.Span, buildCommand func(keyspan.Span) *shardpb.Command,
 	done func(hlc.Timestamp, *pb.Error),
 ) {
 	buildRequest := func(segment routing.Segment) *coordinatorpb.ShardRequest {
@@ -81,7 +81,7 @@ func (commit *commit) proposeOnParticipants(job *job, homeSpan keyspan.Span, bui
 			done(response)
 		}).start()
 	}
-	job.visitShards(commit, listKeysOutside(homeSpan), visit, done)
+	job.visitShards(commit, regions, visit, done)
 }
 
 func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span) {
@@ -94,7 +94,7 @@ func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span
 		prepare := &shardpb.Prepare{Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End, PendingTimestamp: pending.Timestamp}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
-	commit.proposeOnParticipants(commit.beginStep(prepareTimeout), homeSpan, buildCommand, commit.decide)
+	commit.proposeOnShards(commit.beginStep(prepareTimeout), listKeysOutside(homeSpan), buildCommand, commit.decide)
 }
 
 // findMutationIndex returns the index of the first mutation at or above key.
@@ -131,33 +131,30 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 	if code := failure.GetCode(); code == pb.ErrorCode_ERROR_CODE_DISK_FULL || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 		commit.refusal = failure
 	}
-	decide := &shardpb.Decide{Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare)}
+	decide := &shardpb.Decide{
+		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
+	}
 	commit.led.propose(commit.beginStep(0), &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: decide}}, func(result shard.Result) {
 		if result.Error != nil { // A split moved the pending record, or another leader finished it.
 			commit.stop()
 			return
 		}
-		commit.resolve(result.Pending, result.Descriptor.GetKeySpan())
+		commit.executeDecision(result.Pending, result.Descriptor)
 	})
 }
 
-func (commit *commit) resolve(pending *shard.PendingWrite, homeSpan keyspan.Span) {
+// executeDecision continues a decided write. home is a descriptor that the home shard had after the decision.
+func (commit *commit) executeDecision(pending *shard.PendingWrite, home *pb.ShardDescriptor) {
 	coordinator := commit.led.coordinator
-	command := newResolveCommand(commit.request.Id, pending.CommitTimestamp)
-	buildCommand := func(keyspan.Span) *shardpb.Command { return command }
 	if pending.Error == nil {
 		coordinator.stats.CommitCount++
-		// A purge on a participant must find the write in its log, so the response waits for all.
-		commit.proposeOnParticipants(commit.beginStep(0), homeSpan, buildCommand, func(hlc.Timestamp, *pb.Error) {
-			commit.finish(&pb.Response{Write: pending.GetWriteResponse()})
-		})
+		commit.orderParticipants(pending, home)
 		return
 	}
 	coordinator.stats.AbortCount++
 	commit.isAborted = true
 	// An abort waits for no participant: one that misses it finds no pending record when it asks.
-	abortJob := &job{coordinator: coordinator, timeout: prepareTimeout}
-	commit.proposeOnParticipants(abortJob, homeSpan, buildCommand, func(hlc.Timestamp, *pb.Error) {})
+	commit.resolveParts(&job{coordinator: coordinator, timeout: prepareTimeout}, pending, listKeysOutside(home.GetKeySpan()), func() {})
 	if commit.refusal != nil && pending.Error.Code == pb.ErrorCode_ERROR_CODE_ABORTED {
 		commit.finish(&pb.Response{Error: commit.refusal})
 	} else {
@@ -165,10 +162,67 @@ func (commit *commit) resolve(pending *shard.PendingWrite, homeSpan keyspan.Span
 	}
 }
 
+// orderParticipants puts a timestamp above the commit timestamp into every participant's log. Nothing
+// may reveal the commit before that: a later write or cutoff there could be below it.
+func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.ShardDescriptor) {
+	resolve, homeSpan := pending.NewResolve(), home.GetKeySpan()
+	buildCommand := func(span keyspan.Span) *shardpb.Command {
+		order := &shardpb.Order{Resolve: resolve}
+		if !commit.hasKeyOutside(homeSpan, span) {
+			order.ParticipantSpan = pb.NewSpan(span)
+		}
+		return &shardpb.Command{Kind: &shardpb.Command_Order{Order: order}}
+	}
+	result := &pb.Response{Write: pending.GetWriteResponse()}
+	resolveAll := func() {
+		commit.resolveParts(commit.beginStep(0), pending, listAllKeys(), func() { commit.finish(result) })
+	}
+	commit.proposeOnShards(commit.beginStep(0), listKeysOutside(homeSpan), buildCommand, func(unresolved hlc.Timestamp, _ *pb.Error) {
+		// A purge is answered only once its receipt, which Finish adds, depends on no other shard.
+		if unresolved == 0 || len(commit.rangeDeletes) == 0 {
+			commit.setResult(result)
+		}
+		if unresolved != 0 {
+			resolveAll()
+			return
+		}
+		commit.proposeFinish(home.Generation, func(finished shard.Result) {
+			if finished.Error != nil { // A split may have moved keys of the home shard's part.
+				resolveAll()
+			} else {
+				commit.stop()
+			}
+		})
+	})
+}
+
+// hasKeyOutside reports whether the write changes a key that is in neither span.
+func (commit *commit) hasKeyOutside(first, second keyspan.Span) bool {
+	for _, outsideFirst := range listKeysOutside(first) {
+		for _, outsideSecond := range listKeysOutside(second) {
+			if region := outsideFirst.Intersect(outsideSecond); !region.IsEmpty() {
+				if _, isFound := commit.findFirstKey(region); isFound {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+func (commit *commit) resolveParts(job *job, pending *shard.PendingWrite, regions []keyspan.Span, done func()) {
+	command := &shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: pending.NewResolve()}}
+	commit.proposeOnShards(job, regions, func(keyspan.Span) *shardpb.Command { return command }, func(hlc.Timestamp, *pb.Error) { done() })
+}
+
 func (commit *commit) finish(result *pb.Response) {
-	command := &shardpb.Command{Kind: &shardpb.Command_Finish{Finish: &shardpb.Finish{Id: commit.request.Id}}}
 	commit.setResult(result)
-	commit.led.propose(commit.beginStep(0), command, func(shard.Result) { commit.stop() })
+	commit.proposeFinish(0, func(shard.Result) { commit.stop() })
+}
+
+func (commit *commit) proposeFinish(generation uint64, done func(shard.Result)) {
+	finish := &shardpb.Finish{Id: commit.request.Id, Generation: generation}
+	commit.led.propose(commit.beginStep(0), &shardpb.Command{Kind: &shardpb.Command_Finish{Finish: finish}}, done)
 }
 
 // stop forgets the commit. Attempts that have no result yet are told to retry.

@@ -55,8 +55,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
 			// Without a record, the write aborted, or every part that its commit needed is resolved.
 			pending := state.FindPending(shardpb.ConvertRequestID(request.GetDecision))
-			return &coordinatorpb.ShardResponse{Timestamp: pending.GetCommitTimestamp(), IsInProgress: pending != nil && !pending.IsDecided()}
+			return &coordinatorpb.ShardResponse{IsInProgress: pending != nil && pending.Error == nil}
 		})
+	case request.FindResult != nil:
+		handler.readState(nil, handler.findResult)
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)
 	case request.WaitForCommit != 0:

@@ -165,10 +165,7 @@ func (led *ledShard) queryDecision(prepared *shard.PreparedWrite) {
 			delete(led.querying, id)
 			return
 		}
-		led.propose(led.queryJob, newResolveCommand(prepared.Part.Id, response.Timestamp), func(shard.Result) { delete(led.querying, id) })
+		discard := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey)}}
+		led.propose(led.queryJob, &shardpb.Command{Kind: discard}, func(shard.Result) { delete(led.querying, id) })
 	}).start()
-}
-
-func newResolveCommand(id *pb.RequestId, commitTimestamp uint64) *shardpb.Command {
-	return &shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: id, CommitTimestamp: commitTimestamp}}}
 }

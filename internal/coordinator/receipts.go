@@ -1,12 +1,15 @@
 package coordinator
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // WaitForReceipts calls done once the directory holds the receipt of every purge that was
@@ -33,9 +36,19 @@ func (coordinator *Coordinator) WaitForReceipts(done func(*pb.Error)) {
 
 // checkReceipts fails, retryably, until the shard has released the receipts that the request names.
 func (handler *shardHandler) checkReceipts(state *shard.State) *coordinatorpb.ShardResponse {
-	if len(state.Receipts) == 0 || state.Receipts[0].CommitTimestamp > handler.request.CheckReceiptsThrough {
+	isCovered := func(commit uint64) bool { return commit != 0 && commit <= handler.request.CheckReceiptsThrough }
+	var purgeID string
+	for _, pending := range state.Pending {
+		if isCovered(pending.CommitTimestamp) && len(pending.Request.RangeDeletes) > 0 {
+			purgeID = pending.GetWriteResponse().PurgeId
+		}
+	}
+	if index := slices.IndexFunc(state.Receipts, func(receipt *shardpb.Receipt) bool { return isCovered(receipt.CommitTimestamp) }); index >= 0 {
+		purgeID = state.Receipts[index].GetPurgeID()
+	}
+	if purgeID == "" {
 		return &coordinatorpb.ShardResponse{}
 	}
 	return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"shard %d has not stored the receipt of purge %s in the directory yet", state.Descriptor.Id, state.Receipts[0].GetPurgeID())}
+		"shard %d has not stored the receipt of purge %s in the directory yet", state.Descriptor.Id, purgeID)}
 }

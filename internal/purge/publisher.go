@@ -33,7 +33,7 @@ type publisher struct {
 
 type unpublished struct {
 	receipts []*shardpb.Receipt
-	// storedThrough is the commit timestamp of the last receipt that the directory has acknowledged.
+	// storedThrough is the log timestamp of the last receipt that the directory has acknowledged.
 	storedThrough uint64
 }
 
@@ -69,13 +69,13 @@ func (publisher *publisher) runRound() {
 		}
 		source := publisher.shards[shardID]
 		publisher.lastShardID = shardID
-		start := sort.Search(len(source.receipts), func(index int) bool { return source.receipts[index].CommitTimestamp > source.storedThrough })
+		start := sort.Search(len(source.receipts), func(index int) bool { return source.receipts[index].GetLogTimestamp() > source.storedThrough })
 		end := start
 		for ; end < len(source.receipts) && roundBytes < maxWriteBytes; end++ {
 			rows = append(rows, makeReceiptRows(source.receipts[end])...)
 			roundBytes += 3 * source.receipts[end].SizeVT()
 		}
-		through := source.receipts[end-1].CommitTimestamp
+		through := source.receipts[end-1].GetLogTimestamp()
 		onStored = append(onStored, func() {
 			publisher.service.stats.PublishedReceiptCount += uint64(end - start)
 			source.storedThrough = through

@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -67,12 +68,10 @@ func (replica *Replica) resumeProposals() {
 
 // answerRetry answers a write that is pending, finished or expired, and reports whether it did.
 func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteRequest, respond Responder) bool {
-	if replica.state.FindPending(id) != nil {
+	result, isFound := replica.machine.FindResult(replica.state, id, func() shard.Fingerprint { return shard.ComputeFingerprint(request) })
+	if result.IsPending {
 		replica.host.Listener.OnPendingWrite(replica, request, respond)
-		return true
-	}
-	result, isFound := replica.machine.FindResult(id)
-	if isFound {
+	} else if isFound {
 		respond(&pb.Response{Write: result.Write, Error: result.Error})
 	}
 	return isFound

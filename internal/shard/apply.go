@@ -16,6 +16,7 @@ import (
 // Result is the answer to one command.
 type Result struct {
 	// Timestamp is the command's timestamp. For a Prepare, it is the part's first timestamp.
+	// For an Order, it is that of the part if it is still prepared, or zero.
 	Timestamp hlc.Timestamp
 	// Descriptor is the shard's descriptor after the command. A Prepare, Decide or Resolve acts on its span only.
 	Descriptor *pb.ShardDescriptor
@@ -136,9 +137,13 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	case *shardpb.Command_Decide:
 		err = machine.applyDecide(kind.Decide, timestamp, result)
 	case *shardpb.Command_Resolve:
-		machine.resolvePart(shardpb.ConvertRequestID(kind.Resolve.GetId()), hlc.Timestamp(kind.Resolve.GetCommitTimestamp()))
+		machine.applyResolve(kind.Resolve)
+	case *shardpb.Command_Order:
+		result.Timestamp = machine.applyOrder(kind.Order)
+	case *shardpb.Command_Cancel:
+		result.Error = machine.applyCancel(kind.Cancel)
 	case *shardpb.Command_Finish:
-		machine.applyFinish(kind.Finish)
+		result.Error = machine.applyFinish(kind.Finish, timestamp)
 	case *shardpb.Command_AdvanceGc:
 		machine.advanceGC(hlc.Timestamp(kind.AdvanceGc.GetThreshold()), timestamp)
 	case *shardpb.Command_Split:
@@ -176,11 +181,12 @@ func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	}
 	state.GCThreshold = max(state.GCThreshold, threshold)
 	machine.results.advanceThreshold(timestamp.Add(-RequestLifetime))
+	machine.results.clearValueHashes(state.GCThreshold)
 }
 
-func (machine *Machine) releaseReceipts(throughCommit uint64) {
+func (machine *Machine) releaseReceipts(through uint64) {
 	receipts := machine.state.Receipts
-	count := sort.Search(len(receipts), func(index int) bool { return receipts[index].CommitTimestamp > throughCommit })
+	count := sort.Search(len(receipts), func(index int) bool { return receipts[index].GetLogTimestamp() > through })
 	machine.state.Receipts = receipts[count:]
 	if count >= len(receipts)-count {
 		machine.state.Receipts = slices.Concat(receipts[count:]) // Frees the released ones.

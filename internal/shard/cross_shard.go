@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -10,9 +12,14 @@ import (
 
 // Two-phase commit. Each name is one logged command, and timestamps increase from left to right.
 //
-//	home          write ──────────────▶ Decide ──────────────▶ Finish
-//	              (prepares its part)   (resolves its part)    (stores the result)
-//	participant            Prepare                  Resolve
+//	home          write ──────────▶ Decide ──────────▶ Resolve ──▶ Finish
+//	participant           Prepare            Order     Resolve
+//
+// A part is visible from its Resolve on, and the receipt and the result from Finish on. By then every
+// participant has logged a timestamp above the commit timestamp, so whoever learns of the commit
+// gets higher timestamps and cutoffs on all of the write's shards.
+//
+// A write with one participant needs no Resolve: Order and Finish apply the two parts.
 
 func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) *PendingWrite {
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
@@ -28,7 +35,17 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		result.Error = machine.state.makeWrongShardError(addressed)
 		return
 	}
+	if id := shardpb.ConvertRequestID(prepare.GetPart().GetId()); machine.hasPartOfOtherWrite(id, prepare.GetHomeKey()) {
+		result.setAnswer(id, reusedIDResult)
+		return
+	}
 	result.Timestamp = machine.preparePart(prepare.GetPart(), prepare.GetHomeKey(), prepare.GetPendingTimestamp(), timestamp)
+}
+
+// hasPartOfOtherWrite reports whether a write from another home key has prepared a part under id.
+func (machine *Machine) hasPartOfOtherWrite(id tombstone.RequestID, homeKey []byte) bool {
+	prepared := machine.state.FindPrepared(id)
+	return prepared != nil && !bytes.Equal(prepared.HomeKey, homeKey)
 }
 
 // preparePart prepares what request writes in the shard, and returns the part's first timestamp.
@@ -49,60 +66,95 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 	id := shardpb.ConvertRequestID(decide.GetId())
 	pending := machine.state.FindPending(id)
 	if pending == nil {
-		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "request %d of client %#x is not pending on shard %d",
-			id.Sequence, id.ClientID, machine.state.Descriptor.GetId())
+		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the write is not pending on shard %d", machine.state.Descriptor.GetId())
 		return nil
 	}
 	if !pending.IsDecided() {
-		decision := storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED}
-		if decide.Commit {
-			evaluated, err := machine.evaluateWrite(pending.Request, timestamp)
-			if err != nil {
-				return err
-			}
-			// A conflict aborts: two writes that waited for each other's preconditions would deadlock.
-			if evaluated.code != pb.ErrorCode_ERROR_CODE_CONFLICT {
-				decision = evaluated
-			}
+		decision, err := machine.makeDecision(decide, pending, timestamp)
+		if err != nil {
+			return err
 		}
-		pending = &PendingWrite{Request: pending.Request, Timestamp: pending.Timestamp, Error: decision.makeError(id)}
+		pending = &PendingWrite{
+			Request: pending.Request, Timestamp: pending.Timestamp, Error: decision.makeError(id), DefersResolution: decide.DefersResolution,
+		}
 		if pending.Error == nil {
 			pending.CommitTimestamp = uint64(timestamp)
-			machine.addReceipt(pending.Request, timestamp)
+			if !pending.DefersResolution {
+				machine.addReceipt(pending.Request, timestamp, 0)
+			}
 		}
 		machine.ownRecords()
 		putRecord(&machine.state.Pending, &machine.state.pendingIDs, pending)
 	}
-	machine.resolvePart(id, hlc.Timestamp(pending.CommitTimestamp))
+	if pending.Error != nil || !pending.DefersResolution {
+		machine.applyResolve(pending.NewResolve())
+	}
 	result.Pending = pending
 	return nil
 }
 
-// resolvePart applies the prepared part of the write id, or discards it if commit is zero. A part
-// prepared after commit is a delayed duplicate of one that was already applied, and is discarded too.
-func (machine *Machine) resolvePart(id tombstone.RequestID, commit hlc.Timestamp) {
+func (machine *Machine) makeDecision(decide *shardpb.Decide, pending *PendingWrite, timestamp hlc.Timestamp) (storedResult, error) {
+	aborted, request := storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED}, pending.Request
+	if !decide.Commit {
+		return aborted, nil
+	}
+	// The shard lacks its own part if another write's part had the ID when this write began.
+	hasOwnPart := machine.state.FindPrepared(pending.GetRequestID()).GetTimestamp() == pending.Timestamp
+	if decide.DefersResolution && !hasOwnPart && shardpb.ClipWrite(request, machine.state.Descriptor.GetKeySpan()) != nil {
+		return reusedIDResult, nil
+	}
+	evaluated, err := machine.evaluateWrite(request, timestamp)
+	// A conflict aborts: two writes that waited for each other's preconditions would deadlock.
+	if evaluated.code == pb.ErrorCode_ERROR_CODE_CONFLICT {
+		return aborted, nil
+	}
+	return evaluated, err
+}
+
+// applyOrder returns the timestamp of the write's part if that still needs a Resolve, or zero.
+func (machine *Machine) applyOrder(order *shardpb.Order) hlc.Timestamp {
+	if order.ParticipantSpan != nil && machine.state.Descriptor.GetKeySpan().ContainsSpan(order.ParticipantSpan.GetKeySpan()) {
+		machine.applyResolve(order.Resolve)
+	}
+	return hlc.Timestamp(machine.state.FindPrepared(shardpb.ConvertRequestID(order.Resolve.GetId())).GetTimestamp())
+}
+
+// applyResolve applies a prepared part, or discards it after an abort. A part prepared after the commit
+// is a delayed duplicate of one that was already applied, and is discarded too.
+func (machine *Machine) applyResolve(resolve *shardpb.Resolve) {
+	id := shardpb.ConvertRequestID(resolve.GetId())
 	prepared := machine.state.FindPrepared(id)
-	if prepared == nil {
+	if prepared == nil || resolve.GetHomeKeyHash() != 0 && resolve.HomeKeyHash != shardpb.HashHomeKey(prepared.HomeKey) {
 		return
 	}
-	if hlc.Timestamp(prepared.Timestamp) < commit {
-		machine.installWrite(prepared.Part, commit, id)
+	if prepared.Timestamp < resolve.GetCommitTimestamp() {
+		machine.installWrite(prepared.Part, hlc.Timestamp(resolve.CommitTimestamp), id)
 	}
 	machine.ownRecords()
 	removeRecord(&machine.state.Prepared, &machine.state.preparedIDs, id)
 }
 
-func (machine *Machine) applyFinish(finish *shardpb.Finish) {
+func (machine *Machine) applyFinish(finish *shardpb.Finish, timestamp hlc.Timestamp) *pb.Error {
+	if finish.Generation != 0 {
+		if failure := machine.state.checkGeneration(finish.Generation); failure != nil {
+			return failure
+		}
+	}
 	id := shardpb.ConvertRequestID(finish.GetId())
 	pending := machine.state.FindPending(id)
 	if !pending.IsDecided() {
-		return
+		return nil
 	}
 	stored := storedResult{timestamp: hlc.Timestamp(pending.CommitTimestamp), cutoff: shardpb.GetPurgeCutoff(pending.Request)}
 	if pending.Error != nil {
 		stored = storedResult{code: pending.Error.Code, timestamp: hlc.Timestamp(pending.Error.Timestamp)}
+	} else if pending.DefersResolution {
+		machine.applyResolve(pending.NewResolve())
+		machine.addReceipt(pending.Request, stored.timestamp, timestamp)
 	}
+	stored.fingerprint = ComputeFingerprint(pending.Request)
 	machine.results.storeResult(machine.results.observeRequest(id, 0), id, stored)
 	machine.ownRecords()
 	removeRecord(&machine.state.Pending, &machine.state.pendingIDs, id)
+	return nil
 }

@@ -111,7 +111,8 @@ func ChangesDescriptor(command *shardpb.Command) bool {
 // mayBlock reports whether command can read tables, write files or insert tombstones.
 func mayBlock(command *shardpb.Command) bool {
 	switch command.Kind.(type) {
-	case *shardpb.Command_Write, *shardpb.Command_Decide, *shardpb.Command_Resolve, *shardpb.Command_Split:
+	case *shardpb.Command_Write, *shardpb.Command_Decide, *shardpb.Command_Order, *shardpb.Command_Resolve, *shardpb.Command_Finish,
+		*shardpb.Command_Split:
 		return true
 	}
 	return false
@@ -123,6 +124,7 @@ func getReferencedTimestamp(command *shardpb.Command) hlc.Timestamp {
 		shardpb.GetPurgeCutoff(command.GetWrite()),
 		hlc.Timestamp(command.GetPrepare().GetPart().GetCutoff()),
 		hlc.Timestamp(command.GetDecide().GetHighestPrepareTimestamp()),
+		hlc.Timestamp(command.GetOrder().GetResolve().GetCommitTimestamp()),
 		hlc.Timestamp(command.GetResolve().GetCommitTimestamp()))
 }
 

@@ -149,10 +149,23 @@ func (script *script) parseCommand(verb string, line scriptLine) (*shardpb.Comma
 		command.Kind = &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(request, span)}
 	case "commit", "abort":
 		command.Kind = &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: request.Id, Commit: verb == "commit"}}
-	case "resolve":
-		command.Kind = &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: request.Id, CommitTimestamp: script.parseNumber(line.options["commit"])}}
+	case "decide":
+		command.Kind = &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: request.Id, Commit: true, DefersResolution: true}}
+	case "order", "resolve":
+		resolve := (&PendingWrite{Request: request, CommitTimestamp: script.parseNumber(line.options["commit"])}).NewResolve()
+		command.Kind = &shardpb.Command_Resolve{Resolve: resolve}
+		if verb == "order" {
+			command.Kind = &shardpb.Command_Order{Order: &shardpb.Order{Resolve: resolve}}
+		}
+		if len(line.words) > 0 {
+			command.GetOrder().ParticipantSpan = pb.NewSpan(parseSpan(line.words[0]))
+		}
+	case "cancel":
+		request = script.parseWrite(line)
+		home := script.getState(script.findShard(request.GetHomeKey())).Descriptor
+		command.Kind = &shardpb.Command_Cancel{Cancel: &shardpb.Cancel{Id: request.Id, ShardId: home.Id, Generation: home.Generation}}
 	case "finish":
-		command.Kind = &shardpb.Command_Finish{Finish: &shardpb.Finish{Id: request.Id}}
+		command.Kind = &shardpb.Command_Finish{Finish: &shardpb.Finish{Id: request.Id, Generation: script.parseNumber(line.options["generation"])}}
 	default:
 		script.t.Fatalf("unknown verb %q", verb)
 	}
@@ -166,7 +179,7 @@ func (script *script) parseWrite(line scriptLine) *pb.WriteRequest {
 		Cutoff: script.parseNumber(line.options["cutoff"]), LowestUnansweredSequence: script.parseNumber(line.options["unanswered"]),
 	}
 	if id := line.options["id"]; id != "" {
-		request.Id.ClientId, request.Id.Sequence = 1, script.parseNumber(id)
+		request.Id.ClientId, request.Id.Sequence = 1, script.parseNumber(strings.TrimSuffix(id, "'"))
 		script.requests[id] = request
 	}
 	if key, version, isSet := strings.Cut(line.options["if"], "@"); isSet {

@@ -32,7 +32,7 @@ type State struct {
 	Pending  []*PendingWrite
 	// preparedIDs and pendingIDs parallel those lists, so that a search follows no pointers.
 	preparedIDs, pendingIDs []tombstone.RequestID
-	// Receipts are the purges that the directory may not store yet, in commit order.
+	// Receipts are the purges that the directory may not store yet, in the order of GetLogTimestamp.
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
@@ -48,7 +48,9 @@ func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Times
 		if hlc.Timestamp(prepared.Timestamp) > readTimestamp || prepared.Timestamp <= newest.GetTimestamp() || !prepared.Overlaps(span) {
 			continue
 		}
-		if pending := state.FindPending(prepared.GetRequestID()); pending == nil || pending.IsDecided() {
+		pending := state.FindPending(prepared.GetRequestID())
+		isOwnPart := pending.GetTimestamp() == prepared.Timestamp
+		if !isOwnPart || pending.IsDecided() && hlc.Timestamp(pending.CommitTimestamp) <= readTimestamp {
 			newest = prepared
 		}
 	}

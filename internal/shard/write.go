@@ -28,16 +28,17 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 	}
 	client := machine.results.observeRequest(write.id, write.lowestUnanswered)
 	stored, isAnswered := machine.results.findResult(client, write.id)
+	fingerprint := write.computeFingerprint()
 	if !isAnswered {
 		for remaining := write.mutations; len(remaining) > 0; {
 			next, remaining, _ = cutMutation(remaining)
 			machine.installMutation(next, timestamp, tombstone.RequestID{})
 		}
-		stored = storedResult{timestamp: timestamp}
+		stored = storedResult{timestamp: timestamp, fingerprint: fingerprint}
 		machine.results.storeResult(client, write.id, stored)
 	}
 	if needsResult {
-		result.setAnswer(write.id, stored)
+		result.setAnswer(write.id, stored.checkFingerprint(fingerprint))
 	}
 	return true
 }
@@ -49,12 +50,12 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		return nil
 	}
 	if pending := machine.state.FindPending(id); pending != nil {
-		result.IsPending, result.Pending = true, pending
+		result.setPendingAnswer(pending, ComputeFingerprint(request))
 		return nil
 	}
 	client := machine.results.observeRequest(id, request.LowestUnansweredSequence)
 	if stored, isAnswered := machine.results.findResult(client, id); isAnswered {
-		result.setAnswer(id, stored)
+		result.setAnswer(id, stored.checkFingerprint(ComputeFingerprint(request)))
 		return nil
 	}
 	stored, err := machine.evaluateWrite(request, timestamp)
@@ -67,9 +68,10 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 			return nil
 		}
 		machine.installWrite(request, timestamp, tombstone.RequestID{})
-		machine.addReceipt(request, timestamp)
+		machine.addReceipt(request, timestamp, 0)
 	}
 	if stored.code != pb.ErrorCode_ERROR_CODE_CONFLICT {
+		stored.fingerprint = ComputeFingerprint(request)
 		machine.results.storeResult(client, id, stored)
 	}
 	result.setAnswer(id, stored)
@@ -166,11 +168,11 @@ func (machine *Machine) insertTombstones() {
 
 // addReceipt records a committed write if it is a purge of user data. It appends past the length of
 // every published State, so those do not change.
-func (machine *Machine) addReceipt(request *pb.WriteRequest, commit hlc.Timestamp) {
+func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.Timestamp) {
 	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
 		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
 			Id: request.Id, Spans: request.RangeDeletes, Cutoff: request.Cutoff, CommitTimestamp: uint64(commit),
-			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(),
+			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), FinishTimestamp: uint64(finish),
 		})
 	}
 }

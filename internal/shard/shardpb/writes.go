@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -53,6 +55,14 @@ func (pending *PendingWrite) IsDecided() bool {
 	return pending.GetCommitTimestamp() != 0 || pending.GetError() != nil
 }
 
+// NewResolve returns the Resolve of a decided write.
+func (pending *PendingWrite) NewResolve() *Resolve {
+	return &Resolve{Id: pending.Request.Id, CommitTimestamp: pending.CommitTimestamp, HomeKeyHash: HashHomeKey(pending.Request.GetHomeKey())}
+}
+
+// HashHomeKey returns the home_key_hash of a Resolve.
+func HashHomeKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
 // GetWriteResponse returns the response of a committed write, or nil.
 func (pending *PendingWrite) GetWriteResponse() *pb.WriteResponse {
 	if pending.GetCommitTimestamp() == 0 {
@@ -96,6 +106,11 @@ func NewWriteResponse(id tombstone.RequestID, commit, cutoff hlc.Timestamp) *pb.
 		response.PurgeId = MakePurgeID(id, commit)
 	}
 	return response
+}
+
+// GetLogTimestamp returns the timestamp of the command that added the receipt to its shard.
+func (receipt *Receipt) GetLogTimestamp() uint64 {
+	return max(receipt.CommitTimestamp, receipt.FinishTimestamp)
 }
 
 // GetPurgeID returns the ID under which the receipt is published.

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// Fingerprint tells a retry from another write with the same request ID. It ignores the order of
+// operations, and the cutoff, which a server fixes anew for each attempt. A zero hash matches any.
+type Fingerprint struct {
+	OperationHash, ValueHash uint32
+}
+
+// ComputeFingerprint returns the fingerprint of request.
+func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
+	var sums fingerprintSums
+	for _, next := range request.Mutations {
+		sums.addMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete})
+	}
+	spans := make([]keyspan.Span, len(request.RangeDeletes))
+	for index, span := range request.RangeDeletes {
+		spans[index] = span.GetKeySpan()
+	}
+	for _, span := range keyspan.Merge(spans) {
+		sums.operations += hashOperation('r', xxhash.Sum64(span.Start), xxhash.Sum64(span.End))
+	}
+	if precondition := request.Precondition; precondition != nil {
+		sums.operations += hashOperation('c', xxhash.Sum64(precondition.Key), precondition.IfTimestamp)
+	}
+	if name := request.Purge.GetName(); name != "" {
+		sums.operations += hashOperation('n', xxhash.Sum64String(name), 0)
+	}
+	return sums.getFingerprint()
+}
+
+func (fingerprint Fingerprint) matchesFingerprint(other Fingerprint) bool {
+	matchesHash := func(left, right uint32) bool { return left == right || left == 0 || right == 0 }
+	return matchesHash(fingerprint.OperationHash, other.OperationHash) && matchesHash(fingerprint.ValueHash, other.ValueHash)
+}
+
+// computeFingerprint is ComputeFingerprint for a well-formed plain write.
+func (write plainWrite) computeFingerprint() Fingerprint {
+	var sums fingerprintSums
+	var next mutation
+	for remaining := write.mutations; len(remaining) > 0; {
+		next, remaining, _ = cutMutation(remaining)
+		sums.addMutation(next)
+	}
+	return sums.getFingerprint()
+}
+
+// fingerprintSums holds sums of hashes, which do not depend on the order of their terms.
+type fingerprintSums struct {
+	operations, values uint64
+}
+
+func (sums *fingerprintSums) addMutation(added mutation) {
+	keyHash := xxhash.Sum64(added.key)
+	if added.isDelete {
+		sums.operations += hashOperation('d', keyHash, 0)
+		return
+	}
+	sums.operations += keyHash
+	sums.values += hashOperation('p', keyHash, xxhash.Sum64(added.value))
+}
+
+func (sums *fingerprintSums) getFingerprint() Fingerprint {
+	return Fingerprint{OperationHash: max(uint32(sums.operations), 1), ValueHash: max(uint32(sums.values), 1)}
+}
+
+func hashOperation(kind byte, first, second uint64) uint64 {
+	encoded := [17]byte{16: kind}
+	binary.LittleEndian.PutUint64(encoded[0:], first)
+	binary.LittleEndian.PutUint64(encoded[8:], second)
+	return xxhash.Sum64(encoded[:])
+}

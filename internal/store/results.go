@@ -1,0 +1,13 @@
+package store
+
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// FindResult is Machine.FindResult on a local replica. Only a callback of a successful ReadState may call it.
+func (store *Store) FindResult(id identity.ShardID, requestID tombstone.RequestID, fingerprint shard.Fingerprint) (shard.Result, bool) {
+	target := store.shardsByID[id].replica
+	return target.GetMachine().FindResult(target.GetState(), requestID, func() shard.Fingerprint { return fingerprint })
+}
