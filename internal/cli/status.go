@@ -64,10 +64,13 @@ func newStatusCommand(app *app) *cobra.Command {
 }
 
 func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) {
-	if cluster.IsAvailable {
+	switch {
+	case cluster.IsAvailable && cluster.PutRefusingShardCount == 0:
 		fmt.Fprintf(writer, "AVAILABLE: every shard serves reads and writes. Tolerates %s.\n\n",
 			formatCount(cluster.ToleratedFailureCount, "more node failure"))
-	} else {
+	case cluster.IsAvailable:
+		fmt.Fprintf(writer, "DEGRADED: %d of %s refuse puts.\n\n", cluster.PutRefusingShardCount, formatCount(cluster.ShardCount, "shard"))
+	default:
 		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
 	}
 	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return node.DescribeState() == "up" })
@@ -89,6 +92,9 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 	printRow(writer, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)",
 		cluster.ShardCount, cluster.UnavailableShardCount, cluster.UnderReplicatedShardCount))
 	printRow(writer, "Directory:", directoryState)
+	for _, warning := range cluster.Warnings {
+		printRow(writer, "Warning:", warning)
+	}
 
 	const maxListedNodeCount = 20
 	if len(cluster.Nodes) <= maxListedNodeCount {
@@ -97,6 +103,21 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 		printNodes(writer, problemNodes)
 	}
 	app.printShardProblems(writer, cluster.GroupProblemShards())
+	app.printPutRefusals(writer, cluster.Shards)
+}
+
+func (app *app) printPutRefusals(writer io.Writer, shards []*pb.ShardStatus) {
+	const maxShardCount = 10
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard *pb.ShardStatus) bool { return shard.PutRefusal == "" })
+	if len(shards) > 0 {
+		fmt.Fprintf(writer, "\nPuts are refused by %s:\n", formatCount(len(shards), "shard"))
+	}
+	for _, shard := range shards[:min(len(shards), maxShardCount)] {
+		printRow(writer, fmt.Sprint("  shard ", shard.Route.Shard.Id), app.formatSpan(shard.Route.Shard.GetKeySpan()), shard.PutRefusal)
+	}
+	if len(shards) > maxShardCount {
+		fmt.Fprintf(writer, "  and %d more\n", len(shards)-maxShardCount)
+	}
 }
 
 func printNodes(writer io.Writer, nodes []*pb.NodeStatus) {

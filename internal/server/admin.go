@@ -219,6 +219,7 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
+		replica.PutRefusal = server.node.Store.GetPutRefusal(replica.Route.Shard.GetShardID())
 		status.Replicas = append(status.Replicas, replica)
 		status.StoredBytes += replica.StoredBytes
 		status.LagNanoseconds = max(status.LagNanoseconds, replica.LagNanoseconds)

@@ -55,6 +55,7 @@ type consoleState struct {
 	ShardCount            uint32           `json:"shard_count"`
 	UnavailableCount      uint32           `json:"unavailable_shard_count"`
 	UnderReplicatedCount  uint32           `json:"under_replicated_shard_count"`
+	PutRefusingCount      uint32           `json:"put_refusing_shard_count"`
 	DirectoryProblem      string           `json:"directory_problem"`
 	Nodes                 []consoleNode    `json:"nodes"`
 	Problems              []consoleProblem `json:"problems"`
@@ -168,7 +169,8 @@ func (console *console) getState(ctx context.Context) ([]byte, error) {
 func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (*consoleState, chartPoint) {
 	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId, IsAvailable: cluster.IsAvailable,
 		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
-		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount}
+		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount,
+		PutRefusingCount: cluster.PutRefusingShardCount}
 	if !cluster.Directory.IsAvailable {
 		state.DirectoryProblem = cluster.Directory.Explanation
 	}

@@ -63,11 +63,15 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 		} else if shard.Explanation != "" {
 			cluster.UnderReplicatedShardCount++
 		}
-		if includeHealthyShards || shard.Explanation != "" {
+		if shard.PutRefusal != "" {
+			cluster.PutRefusingShardCount++
+		}
+		if includeHealthyShards || shard.Explanation != "" || shard.PutRefusal != "" {
 			cluster.Shards = append(cluster.Shards, shard)
 		}
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
+	cluster.Warnings = listLayoutWarnings(nodes, routes.List(keyspan.Span{}))
 	return cluster
 }
 
@@ -115,6 +119,7 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	}
 	if shard.IsAvailable {
 		shard.ToleratedFailureCount = countToleratedFailures(descriptor, isVerified)
+		shard.PutRefusal = reports[identity.NodeID(shard.Route.LeaderNodeId)].PutRefusal
 	}
 
 	var reasons []string

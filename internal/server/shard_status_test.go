@@ -1,6 +1,7 @@
 package server
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,4 +84,30 @@ func TestKeysWithoutAnsweringReplicasAreUnavailable(t *testing.T) {
 	require.Equal(t, []uint32{3, 2}, []uint32{cluster.ShardCount, cluster.UnavailableShardCount})
 	require.Contains(t, cluster.Shards[0].Explanation, "0 of 5 voters answer")
 	require.Equal(t, `["p", unbounded)`, cluster.Shards[1].Route.Shard.GetKeySpan().String())
+}
+
+func TestShardWhoseLeaderRefusesPutsIsListed(t *testing.T) {
+	nodes := newNodes(newDescriptor(2, "", "", "VVVVV"), "LSFFF")
+	nodes[1].Replicas[0].PutRefusal = "outdated"
+	require.Empty(t, summarizeCluster(nodes, nil, false).Shards)
+	nodes[0].Replicas[0].PutRefusal = "full"
+	cluster := summarizeCluster(nodes, nil, false)
+	require.Equal(t, []uint32{1, 0}, []uint32{cluster.PutRefusingShardCount, cluster.UnderReplicatedShardCount})
+	require.Equal(t, "full", cluster.Shards[0].PutRefusal)
+}
+
+func TestLayoutsThatTolerateFewerFailuresAreNamed(t *testing.T) {
+	for zones, expected := range map[string]string{
+		",,,,":      "^$",
+		"a,a,b,b,c": "^$",
+		"a,b,a,b,a": `^zone "a" holds the majority of 1 shard[^|]*$`,
+		",,":        "^the cluster has 3 nodes, so each shard has fewer than 5 replicas[^|]*$",
+	} {
+		names := strings.Split(zones, ",")
+		nodes := newNodes(newDescriptor(2, "", "", "VVVVV"[:len(names)]), "LFFFF"[:len(names)])
+		for index, name := range names {
+			nodes[index].Zone = name
+		}
+		require.Regexp(t, expected, strings.Join(summarizeCluster(nodes, nil, false).Warnings, "|"))
+	}
 }

@@ -49,6 +49,14 @@ func (store *Store) GetRequestCount(id identity.ShardID) uint64 {
 	return 0
 }
 
+// GetPutRefusal returns why a shard that this node leads would refuse a put now, or nothing.
+func (store *Store) GetPutRefusal(id identity.ShardID) string {
+	if local := store.shardsByID[id]; local != nil && local.replica != nil {
+		return local.replica.GetPutRefusal()
+	}
+	return ""
+}
+
 // ListCorruptShards returns the shards whose local replica waits to be rebuilt from its peers.
 func (store *Store) ListCorruptShards() (ids []identity.ShardID) {
 	for local := range store.listShards() {

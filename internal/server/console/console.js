@@ -107,7 +107,10 @@ function renderSummary(state) {
   /** @type {Row[]} */
   const answering = state.nodes.filter((/** @type {Row} */ node) => node.state !== "unreachable");
   const directoryNote = state.directory_problem && ` The directory is unavailable: ${state.directory_problem}.`;
-  if (state.is_available) {
+  if (state.is_available && state.put_refusing_shard_count > 0) {
+    renderHealth("bad", "Puts refused",
+      `${state.put_refusing_shard_count} of ${formatCount(state.shard_count, "shard")} refuse puts; "tidemark status" says why.${directoryNote}`);
+  } else if (state.is_available) {
     const isDegraded = state.under_replicated_shard_count > 0 || answering.length < state.nodes.length || directoryNote;
     renderHealth(isDegraded ? "warning" : "good", isDegraded ? "Available, degraded" : "Available",
       `Every shard serves reads and writes. Tolerates ${formatCount(state.tolerated_failure_count, "more node failure")}.${directoryNote}`);
