@@ -1,21 +1,25 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 func init() { registerCommand(groupOps, newRoleCommand) }
 
-var permissionNames = []string{"read", "write", "range-delete"}
+var permissionNames = []string{"read", "write", "range-delete", "allow-large"}
 
 // getPermissionSpans returns the field of role that holds the named permission, or nil.
 func getPermissionSpans(role *pb.Role, permission string) *[]*pb.Span {
-	return map[string]*[]*pb.Span{"read": &role.ReadSpans, "write": &role.WriteSpans, "range-delete": &role.RangeDeleteSpans}[permission]
+	return map[string]*[]*pb.Span{
+		"read": &role.ReadSpans, "write": &role.WriteSpans, "range-delete": &role.RangeDeleteSpans, "allow-large": &role.AllowLargeSpans,
+	}[permission]
 }
 
 func newRoleCommand(app *app) *cobra.Command {
@@ -25,14 +29,25 @@ func newRoleCommand(app *app) *cobra.Command {
 		Long: `Control what each client certificate may do. Roles apply only to a cluster that uses TLS.
 
 The role "admin" may do anything, and "monitor" may read status and metrics. Other roles hold the
-permissions read, write and range-delete on spans.`,
+permissions read, write, range-delete and allow-large on spans.
+
+revoke, unassign and delete succeed once no node can still serve a request that the change forbids.
+If a node does not confirm that, they name it and fail. The change stays; "role wait" waits again.`,
 		Example: `  tidemark role grant chat read,write --prefix messages/
   tidemark role assign chat chat-service`,
 	}
 	command.AddCommand(
 		&cobra.Command{
 			Use: "list", Short: "List the roles", Args: cobra.NoArgs,
-			RunE: func(command *cobra.Command, _ []string) error { return app.callRoles(command, nil) },
+			RunE: func(command *cobra.Command, _ []string) error {
+				return callRoles(app, command, pb.RolesClient.ListRoles, &pb.ListRolesRequest{}, "")
+			},
+		},
+		&cobra.Command{
+			Use: "wait", Short: "Wait until every node enforces the current roles, and list them", Args: cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				return callRoles(app, command, pb.RolesClient.WaitForRoles, &pb.WaitForRolesRequest{}, "")
+			},
 		},
 		newGrantCommand(app, "grant", "Give a role permissions on spans, creating the role if needed", pb.ChangeRoleRequest_ACTION_ADD),
 		newGrantCommand(app, "revoke", "Remove a role's permissions on spans", pb.ChangeRoleRequest_ACTION_REMOVE),
@@ -46,7 +61,7 @@ func newAssignCommand(app *app, usage, summary string, arguments cobra.Positiona
 	return &cobra.Command{
 		Use: usage, Short: summary, Args: arguments,
 		RunE: func(command *cobra.Command, names []string) error {
-			return app.callRoles(command, &pb.ChangeRoleRequest{Action: action, Role: &pb.Role{Name: names[0], Users: names[1:]}})
+			return app.changeRole(command, action, &pb.Role{Name: names[0], Users: names[1:]})
 		},
 	}
 }
@@ -55,7 +70,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 	flags := spanFlags{requiresSeparator: action == pb.ChangeRoleRequest_ACTION_ADD}
 	command := &cobra.Command{
 		Use: name + " ROLE PERMISSIONS SPAN...", Short: summary, Args: cobra.ExactArgs(2),
-		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write and range-delete.\n\n" + spanHelp,
+		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete and allow-large.\n\n" + spanHelp,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spans, err := flags.getSpans(app)
 			if err != nil {
@@ -65,33 +80,34 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 			for permission := range strings.SplitSeq(arguments[1], ",") {
 				field := getPermissionSpans(role, permission)
 				if field == nil {
-					return newInputError("permission is %q, expected read, write or range-delete", permission)
+					return newInputError("permission is %q, expected read, write, range-delete or allow-large", permission)
 				}
 				for _, span := range spans {
 					*field = append(*field, pb.NewSpan(span))
 				}
 			}
-			return app.callRoles(command, &pb.ChangeRoleRequest{Action: action, Role: role})
+			return app.changeRole(command, action, role)
 		},
 	}
 	flags.addTo(command)
 	return command
 }
 
-// callRoles applies change and prints that role, or prints all roles if change is nil.
-func (app *app) callRoles(command *cobra.Command, change *pb.ChangeRoleRequest) error {
+func (app *app) changeRole(command *cobra.Command, action pb.ChangeRoleRequest_Action, role *pb.Role) error {
+	return callRoles(app, command, pb.RolesClient.ChangeRole, &pb.ChangeRoleRequest{Action: action, Role: role}, role.Name)
+}
+
+// callRoles calls method, and prints the role named roleName, or all roles if that is empty.
+func callRoles[Request any](app *app, command *cobra.Command,
+	method func(pb.RolesClient, context.Context, Request, ...grpc.CallOption) (*pb.RoleList, error), request Request, roleName string,
+) error {
 	connection, err := app.connect()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := app.newRequestContext(command.Context())
 	defer cancel()
-	var list *pb.RoleList
-	if service := pb.NewRolesClient(connection); change == nil {
-		list, err = service.ListRoles(ctx, &pb.ListRolesRequest{})
-	} else {
-		list, err = service.ChangeRole(ctx, change)
-	}
+	list, err := method(pb.NewRolesClient(connection), ctx, request)
 	if err != nil {
 		return err
 	}
@@ -101,7 +117,7 @@ func (app *app) callRoles(command *cobra.Command, change *pb.ChangeRoleRequest) 
 	roles := []map[string]any{}
 	var rows [][]any
 	for _, role := range list.Roles {
-		if change != nil && role.Name != change.Role.Name {
+		if roleName != "" && role.Name != roleName {
 			continue
 		}
 		grants := []map[string]string{}

@@ -41,6 +41,8 @@ func (coordinator *Coordinator) scheduleRetry(backoff time.Duration, retry func(
 type job struct {
 	coordinator *Coordinator
 	isDirectory bool
+	// principal is the user who made the request, or empty.
+	principal string
 	// timeout limits the retries on each shard. Zero means no limit.
 	timeout time.Duration
 	// transferTime extends timeout, and that of each attempt, for a large write.
@@ -62,7 +64,7 @@ func (job *job) hasExpired(startTime time.Duration) bool {
 func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinatorpb.ShardRequest, timeout time.Duration,
 	done func(*coordinatorpb.ShardResponse),
 ) {
-	request.IsDirectory, request.Term = job.isDirectory, route.GetTerm()
+	request.IsDirectory, request.Principal, request.Term = job.isDirectory, job.principal, route.GetTerm()
 	// The response has a route only if the term differs, and a route without a leader needs one.
 	if route.GetLeaderNodeId() == 0 {
 		request.Term = 0

@@ -4,6 +4,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -48,6 +49,8 @@ type Options struct {
 	// Routes holds the data shards, and DirectoryRoutes only the directory shard. The coordinator
 	// adds the routes that it learns from responses.
 	Routes, DirectoryRoutes *routing.Cache
+	// ServeForUser is Store.Serve for a request that another node forwards on behalf of user.
+	ServeForUser func(user string, request *pb.Request, respond Responder)
 }
 
 // Stats counts a coordinator's work.
@@ -137,6 +140,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 		respond(response)
 	}
 	job := &job{coordinator: coordinator, isDirectory: isDirectory, timeout: requestTimeout}
+	job.principal = cmp.Or(request.Principal, request.Write.GetPurge().GetPrincipal())
 	switch {
 	case request.Write != nil:
 		job.forwardWrite(request.Write, finish)

@@ -59,6 +59,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		})
 	case request.FindResult != nil:
 		handler.readState(nil, handler.findResult)
+	case request.CheckDecidedThrough != 0:
+		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)
 	case request.WaitForCommit != 0:
@@ -72,7 +74,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 }
 
 func (handler *shardHandler) serveRequest() {
-	options, request := &handler.coordinator.options, handler.request.Request
+	options, request, user := &handler.coordinator.options, handler.request.Request, handler.request.Principal
 	if len(request.Write.GetMutations()) > maxRetainedMutationCount && handler.request.Relay == nil { // A relay passes the write on.
 		sent := handler.request
 		handler.request = &coordinatorpb.ShardRequest{
@@ -90,9 +92,12 @@ func (handler *shardHandler) serveRequest() {
 		respondOnLoop := respond
 		respond = func(response *pb.Response) { options.Loop.Post(func() { respondOnLoop(response) }) }
 	}
-	if handler.request.IsDirectory {
+	switch {
+	case handler.request.IsDirectory:
 		options.Store.ServeDirectory(request, respond)
-	} else {
+	case user != "" && options.ServeForUser != nil:
+		options.ServeForUser(user, request, respond)
+	default:
 		options.Store.Serve(request, respond)
 	}
 }

@@ -21,6 +21,26 @@ func (directory *Directory) WatchSetting(name string, watcher func(value []byte)
 	watcher(directory.GetSetting(name))
 }
 
+// SyncSetting calls done once the node has a value of the setting that was current after the call began.
+// Sync alone does not ensure that, because a deposed leader may still answer reports.
+func (directory *Directory) SyncSetting(name string, done func(*pb.Error)) {
+	directory.callService(&directorypb.ServiceRequest{ReadSetting: name}, callTimeout, func(response *directorypb.ServiceResponse) {
+		isCurrent := func() bool {
+			return directory.catalog.records.get(getSettingKey(name)).GetSequence() >= response.Setting.GetSequence()
+		}
+		if response.Error != nil || isCurrent() {
+			done(response.Error)
+			return
+		}
+		directory.Sync(func(failure *pb.Error) {
+			if failure == nil && !isCurrent() {
+				failure = newUnavailableError("the directory's leader changed while setting %q was read", name)
+			}
+			done(failure)
+		})
+	})
+}
+
 // UpdateSetting atomically replaces a setting with the result of update; an empty result unsets
 // it. update may run several times, also on its own earlier result, so it must be idempotent. On
 // success this node has the new value, and the others have it within a report interval.

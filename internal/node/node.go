@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/env"
@@ -64,6 +65,7 @@ type Node struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Purges      *purge.Service
+	Access      *access.Gate
 	Liveness    *liveness.Monitor
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and DirectoryRoutes the directory shard.
@@ -91,6 +93,9 @@ func Start(config Config) (*Node, error) {
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
+		ServeForUser: func(user string, request *pb.Request, respond store.Responder) {
+			node.Access.Serve(user, request, respond, node.Store.Serve)
+		},
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,
@@ -102,6 +107,9 @@ func Start(config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, node.Close())
 	}
+	node.Access = access.New(access.Options{
+		Loop: config.Loop, Endpoint: node.Endpoint, Coordinator: node.Coordinator, Directory: node.Directory, Logger: config.Logger,
+	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,

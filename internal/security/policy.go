@@ -1,6 +1,8 @@
 package security
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -23,8 +25,10 @@ var levelRequirements = map[Level]string{
 
 // rights is the union of one user's roles.
 type rights struct {
-	level                    Level
-	read, write, rangeDelete spanSet
+	level                                Level
+	read, write, rangeDelete, allowLarge spanSet
+	// visible holds the keys whose routes the user needs.
+	visible spanSet
 }
 
 // Policy answers authorization questions for one version of the roles. It is immutable.
@@ -49,11 +53,18 @@ func NewPolicy(list *pb.RoleList) *Policy {
 	}
 	policy := &Policy{users: map[string]rights{}}
 	for user, union := range unions {
-		policy.users[user] = rights{levels[user], newSpanSet(union.ReadSpans), newSpanSet(union.WriteSpans), newSpanSet(union.RangeDeleteSpans)}
+		policy.users[user] = rights{
+			level: levels[user], read: newSpanSet(union.ReadSpans), write: newSpanSet(union.WriteSpans),
+			rangeDelete: newSpanSet(union.RangeDeleteSpans), allowLarge: newSpanSet(union.AllowLargeSpans),
+			visible: newSpanSet(slices.Concat(union.ReadSpans, union.WriteSpans, union.RangeDeleteSpans)),
+		}
 	}
 	policy.users[AdminUser], policy.users[NodeUser] = rights{level: LevelAdmin}, rights{level: LevelNode}
 	return policy
 }
+
+// IsReserved reports whether user's rights are the same under all roles.
+func IsReserved(user string) bool { return user == AdminUser || user == NodeUser }
 
 // AuthorizeLevel returns PERMISSION_DENIED, naming operation, if user is below required.
 func (policy *Policy) AuthorizeLevel(user string, required Level, operation string) *pb.Error {
@@ -88,6 +99,9 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 	for _, span := range request.Write.GetRangeDeletes() {
 		if !granted.rangeDelete.containsSpan(span.GetKeySpan()) {
 			return newSpanDenial(user, "range-delete", span.GetKeySpan())
+		}
+		if request.Write.Purge.GetAllowLarge() && !granted.allowLarge.containsSpan(span.GetKeySpan()) {
+			return newSpanDenial(user, "allow-large", span.GetKeySpan())
 		}
 	}
 	// The outcome of a precondition reveals the key's existence and timestamp.

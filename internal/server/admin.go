@@ -233,6 +233,9 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 			}
 		}
 	}
+	if server.authorizer != nil && !server.node.Access.IsConfirmed() {
+		status.IsReady = false
+	}
 	if len(status.Replicas) == 0 && !server.node.Directory.IsSynced() {
 		// The node would not know where to forward requests.
 		status.IsReady = false

@@ -90,17 +90,14 @@ func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, dea
 	return byteCount, nil
 }
 
-// admitRequest validates and authorizes request, and charges it unless reserveMemory has. It takes over
+// admitRequest validates request, records its caller, and charges it unless reserveMemory has. It takes over
 // reservedBytes. Unless it returns an error, the caller releases chargedBytes once the request is answered.
 func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedBytes int64) (chargedBytes int64, failure *pb.Error) {
-	failure = request.Validate()
-	if failure == nil && server.authorizer != nil {
-		failure = server.authorizer.AuthorizeRequest(caller, request)
-	}
-	if failure != nil {
+	if failure = request.Validate(); failure != nil {
 		server.releaseRequest(reservedBytes)
 		return 0, failure
 	}
+	request.Principal = caller.Name
 	write := request.Write
 	if len(write.GetRangeDeletes()) > 0 {
 		if write.Purge == nil {

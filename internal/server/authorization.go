@@ -25,7 +25,7 @@ type Caller struct {
 type Authorizer interface {
 	// AuthorizeMethod checks a full gRPC method name, or the path of an HTTP request.
 	AuthorizeMethod(caller Caller, method string) *pb.Error
-	// AuthorizeRequest checks each valid read and write.
+	// AuthorizeRequest checks a valid request without serving it.
 	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
 }
 

@@ -38,10 +38,12 @@ func (server *Server) newHTTPServer() *http.Server {
 	root.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		if !server.isStarted() {
 			http.Error(writer, server.describeStartup(), http.StatusServiceUnavailable)
-		} else if failure := server.authorizeMethod(newCaller(request.TLS), request.URL.Path); failure != nil {
-			http.Error(writer, failure.Message, http.StatusForbidden)
-		} else {
+		} else if failure := server.authorizeMethod(newCaller(request.TLS), request.URL.Path); failure == nil {
 			pages.ServeHTTP(writer, request)
+		} else if failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			http.Error(writer, failure.Message, http.StatusServiceUnavailable)
+		} else {
+			http.Error(writer, failure.Message, http.StatusForbidden)
 		}
 	})
 	return &http.Server{Handler: root, ReadHeaderTimeout: handshakeTimeout, IdleTimeout: 2 * time.Minute,

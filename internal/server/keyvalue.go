@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc/status"
 
@@ -55,11 +56,16 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 			return nil, failure
 		}
 	}
-	server := service.server
+	server, span := service.server, request.Span.GetKeySpan()
 	return callOnLoop(ctx, server, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.identity.Load()
 		response := &pb.GetRoutesResponse{NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
-			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), Routes: server.node.Routes.List(request.Span.GetKeySpan())}
+			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), Routes: server.node.Routes.List(span)}
+		if server.authorizer != nil {
+			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.
+			response.Routes = slices.DeleteFunc(server.node.Access.ClipRoutes(getCaller(ctx).Name, response.Routes),
+				func(route *pb.Route) bool { return !route.Shard.GetKeySpan().Overlaps(span) })
+		}
 		isListed := map[uint32]bool{response.NodeId: true}
 		response.Nodes = []*pb.NodeAddress{{NodeId: response.NodeId, Address: server.config.AdvertiseAddress}}
 		for _, route := range response.Routes {

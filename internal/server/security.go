@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -62,74 +62,84 @@ func (config *Config) openListener() (net.Listener, error) {
 }
 
 func init() {
-	registerService(func(server *Server) {
-		service := &roleService{server: server}
-		server.node.Directory.WatchSetting(security.RolesSetting, service.loadPolicy)
-		pb.RegisterRolesServer(server.grpcServer, service)
-		if server.config.Credentials != nil {
-			server.authorizer = service
-		}
-	})
+	registerService(func(server *Server) { pb.RegisterRolesServer(server.grpcServer, &roleService{server: server}) })
 }
 
-// roleService changes the replicated roles, and enforces the node's copy of them.
+// enforceRoles makes a server with TLS pass every request through the node's gate.
+func (server *Server) enforceRoles() {
+	if server.config.Credentials == nil {
+		return
+	}
+	gate, serve := server.node.Access, server.serve
+	server.authorizer = roleAuthorizer{gate}
+	server.serve = func(request *pb.Request, respond func(*pb.Response)) { gate.ServeClient(request, respond, serve) }
+}
+
+type roleAuthorizer struct{ gate *access.Gate }
+
+func (authorizer roleAuthorizer) AuthorizeMethod(caller Caller, method string) *pb.Error {
+	required := getRequiredLevel(method)
+	if required == security.LevelAuthenticated {
+		return nil
+	}
+	policy, failure := authorizer.gate.GetPolicy(caller.Name)
+	if failure != nil {
+		return failure
+	}
+	return policy.AuthorizeLevel(caller.Name, required, method)
+}
+
+func (authorizer roleAuthorizer) AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error {
+	policy, failure := authorizer.gate.GetPolicy(caller.Name)
+	if failure != nil {
+		return failure
+	}
+	return policy.AuthorizeRequest(caller.Name, request)
+}
+
 type roleService struct {
 	pb.UnimplementedRolesServer
 	server *Server
-	policy atomic.Pointer[security.Policy]
-}
-
-func decodeRoles(encoded []byte) (*pb.RoleList, *pb.Error) {
-	list := &pb.RoleList{}
-	if err := list.UnmarshalVT(encoded); err != nil {
-		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNSPECIFIED, "decode the stored roles: %v", err)
-	}
-	return list, nil
-}
-
-func (service *roleService) loadPolicy(encoded []byte) {
-	list, failure := decodeRoles(encoded)
-	if failure != nil {
-		service.server.logger.Error("only the user admin has permissions", "error", failure)
-	}
-	service.policy.Store(security.NewPolicy(list))
-}
-
-func (service *roleService) AuthorizeMethod(caller Caller, method string) *pb.Error {
-	return service.policy.Load().AuthorizeLevel(caller.Name, getRequiredLevel(method), method)
-}
-
-func (service *roleService) AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error {
-	return service.policy.Load().AuthorizeRequest(caller.Name, request)
 }
 
 func (service *roleService) ListRoles(ctx context.Context, _ *pb.ListRolesRequest) (*pb.RoleList, error) {
+	return callOnLoop(ctx, service.server, service.server.node.Access.ListRoles)
+}
+
+func (service *roleService) WaitForRoles(ctx context.Context, _ *pb.WaitForRolesRequest) (*pb.RoleList, error) {
+	list, err := service.ListRoles(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
 	return callOnLoop(ctx, service.server, func(done func(*pb.RoleList, *pb.Error)) {
-		done(decodeRoles(service.server.node.Directory.GetSetting(security.RolesSetting)))
+		service.server.node.Access.WaitForRoles(func(failure *pb.Error) { done(list, failure) })
 	})
 }
 
 func (service *roleService) ChangeRole(ctx context.Context, change *pb.ChangeRoleRequest) (*pb.RoleList, error) {
-	var result *pb.RoleList
-	update := func(old []byte) ([]byte, *pb.Error) {
-		list, failure := decodeRoles(old)
-		if failure != nil {
-			return nil, failure
-		}
-		// A repeated deletion may find the role missing because its first attempt succeeded.
-		if err := security.ApplyChange(list, change); err != nil && (result == nil || change.Action != pb.ChangeRoleRequest_ACTION_DELETE) {
-			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
-		}
-		result = list
-		encoded, _ := list.MarshalVT() // Encoding into an exactly sized buffer cannot fail.
-		return encoded, nil
-	}
-	return callOnLoop(ctx, service.server, func(done func(*pb.RoleList, *pb.Error)) {
-		service.server.node.Directory.UpdateSetting(security.RolesSetting, update, func(failure *pb.Error) {
+	server, gate := service.server, service.server.node.Access
+	list, err := callOnLoop(ctx, server, func(done func(*pb.RoleList, *pb.Error)) {
+		gate.StoreChange(change, func(list *pb.RoleList, failure *pb.Error) {
 			if failure == nil {
-				service.server.logger.Info("role changed", "role", change.Role.Name, "action", change.Action, "by", getCaller(ctx).Name)
+				server.logger.Info("role changed", "role", change.Role.Name, "action", change.Action, "by", getCaller(ctx).Name)
 			}
-			done(result, failure)
+			done(list, failure)
+		})
+	})
+	if err != nil || server.authorizer == nil {
+		return list, err
+	}
+	return callOnLoop(ctx, server, func(done func(*pb.RoleList, *pb.Error)) {
+		if change.Action == pb.ChangeRoleRequest_ACTION_ADD {
+			gate.AnnounceRoles(func() { done(list, nil) })
+			return
+		}
+		gate.WaitForRoles(func(failure *pb.Error) {
+			if failure != nil {
+				failure = pb.NewError(failure.Code, "the change is stored, but may not apply everywhere yet: %s; "+
+					"repeat 'tidemark role wait' until it succeeds", failure.Message)
+			}
+			done(list, failure)
 		})
 	})
 }

@@ -74,7 +74,7 @@ type Server struct {
 	clock *hlc.Clock
 	// serve runs an admitted request, on the loop. A service may wrap it.
 	serve func(*pb.Request, func(*pb.Response))
-	// authorizer is nil if every caller may do everything. A service may set it.
+	// authorizer is nil if every caller may do everything.
 	authorizer   Authorizer
 	grpcServer   *grpc.Server
 	framedServer *framedServer
@@ -192,6 +192,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	for _, register := range services {
 		register(server)
 	}
+	server.enforceRoles()
 	server.loop.SetCycleInterval(server.config.CycleInterval)
 	go server.loop.Run()
 	go server.executor.AdaptProcessorCount(ctx)

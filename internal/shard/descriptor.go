@@ -12,9 +12,9 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
+// makeWrongShardError omits the shard's bounds, which the caller may have no right to see.
 func (state *State) makeWrongShardError(requested keyspan.Span) *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d holds %s, but the request is for %s",
-		state.Descriptor.GetId(), state.Descriptor.GetKeySpan(), requested)
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d does not hold all of %s", state.Descriptor.GetId(), requested)
 }
 
 func (state *State) checkGeneration(expected uint64) *pb.Error {

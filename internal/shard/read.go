@@ -35,7 +35,7 @@ func (machine *Machine) acquireView(span keyspan.Span, readTimestamp hlc.Timesta
 			readTimestamp, threshold, state.Descriptor.Id)
 		failure.Timestamp = uint64(threshold)
 	} else if !view.GetSpan().ContainsSpan(span) {
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d has split and holds %s, but the request is for %s", state.Descriptor.Id, view.GetSpan(), span)
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "shard %d has split and does not hold all of %s", state.Descriptor.Id, span)
 	}
 	if failure != nil {
 		view.Release()
