@@ -23,7 +23,8 @@ const (
 	longLivedDuration = 30 * time.Minute
 
 	// An erasure compaction precedes the merging of up to this many tables.
-	erasurePriority = 4 * defaultFanIn
+	erasurePriority  = 4 * defaultFanIn
+	fullDiskPriority = math.MaxFloat64
 )
 
 // PlanOptions guides PlanCompaction.
@@ -32,6 +33,12 @@ type PlanOptions struct {
 	EraseThrough hlc.Timestamp
 	// ToleratesGarbage trades space for less rewriting.
 	ToleratesGarbage bool
+	// MinReclaimedFraction, unless it is zero, is the fraction of garbage at which single tables are rewritten,
+	// if that writes at most MaxReclamationBytes.
+	MinReclaimedFraction float64
+	MaxReclamationBytes  int64
+	// IsDiskFull puts those rewrites first. Otherwise they come last.
+	IsDiskFull bool
 	// FanIn is the number of tables of one size that are merged into one, or zero for the default.
 	// A higher one writes less, and makes cold reads slower. Only benchmarks set it: see journal/cold-reads.md.
 	FanIn int
@@ -43,6 +50,8 @@ type Compaction struct {
 	Priority float64
 	// InputBytes estimates the table bytes to read.
 	InputBytes int64
+	// ReclamationBytes estimates the output of a plan that PlanOptions.MinReclaimedFraction has caused.
+	ReclamationBytes int64
 
 	tree       *Tree
 	splitCount int64
@@ -57,10 +66,16 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		return nil
 	}
 	inputs, priority := view.selectInputs(options)
+	var reclamationBytes int64
+	if reclaimed, outputBytes := view.selectReclamation(options); reclaimed != nil && options.IsDiskFull {
+		inputs, priority, reclamationBytes = reclaimed, fullDiskPriority, outputBytes
+	} else if len(inputs) == 0 {
+		inputs, priority, reclamationBytes = reclaimed, 0, outputBytes
+	}
 	if len(inputs) == 0 {
 		return nil
 	}
-	compaction := &Compaction{Priority: priority, tree: tree, splitCount: splitCount, inputs: inputs}
+	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
 	}
@@ -88,8 +103,9 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 			return shared, erasurePriority
 		}
 	}
-	if fraction := float64(garbageBytes) / float64(totalBytes); fraction >= maxToleratedGarbageFraction ||
-		fraction >= maxGarbageFraction && !options.ToleratesGarbage {
+	// A full disk may have room only for the output of single tables.
+	if fraction := float64(garbageBytes) / float64(totalBytes); !options.IsDiskFull &&
+		(fraction >= maxToleratedGarbageFraction || fraction >= maxGarbageFraction && !options.ToleratesGarbage) {
 		return oldTables, defaultFanIn * fraction / maxGarbageFraction
 	}
 	// Merge from the oldest table that the newer ones outweigh fanIn-1 times.

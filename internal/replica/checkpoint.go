@@ -86,11 +86,7 @@ func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error
 	switch {
 	case replica.isClosed:
 	case errors.Is(err, syscall.ENOSPC):
-		host.Loop.Schedule(checkpointRetryDelay, func() {
-			if !replica.isClosed {
-				replica.publishCheckpoint(checkpoint)
-			}
-		})
+		host.Loop.Schedule(checkpointRetryDelay, func() { replica.retryCheckpoint(checkpoint) })
 	case err != nil:
 		host.Listener.OnStorageError(replica, err)
 	default:
@@ -98,5 +94,18 @@ func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error
 		replica.checkpoint.isRunning, replica.checkpoint.published = false, checkpoint.State
 		replica.requestApply()
 		host.Listener.OnCheckpointFinished(replica)
+	}
+}
+
+// retryCheckpoint repeats a checkpoint that found the disk full, or replaces it if the GC threshold has
+// since made garbage of some rows. The old threshold would keep those, and so the disk full.
+func (replica *Replica) retryCheckpoint(failed *shard.Checkpoint) {
+	switch {
+	case replica.isClosed:
+	case replica.machine.GetTree().FreesSpace(failed.State.GCThreshold, replica.state.GCThreshold, 0):
+		replica.checkpoint.isRunning = false
+		replica.RequestCheckpoint()
+	default:
+		replica.publishCheckpoint(failed)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -31,6 +32,8 @@ type testCluster struct {
 	nodes       []*testNode
 	sequence    uint64
 	memoryBytes int64
+	// history and erasureDeadline apply to the nodes that start later.
+	history, erasureDeadline time.Duration
 }
 
 type testNode struct {
@@ -88,7 +91,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	opened, err := Open(Options{
 		Routes: routes,
 		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
-		History: 10 * time.Second, ErasureDeadline: 30 * time.Second,
+		History: cmp.Or(cluster.history, 10*time.Second), ErasureDeadline: cmp.Or(cluster.erasureDeadline, 30*time.Second),
 		Loop: process, Executor: process, FS: node.fileSystem, Clock: clock, Transport: network, Liveness: monitor,
 		Endpoint: rpc.NewEndpoint(rpc.Options{NodeID: node.id, Loop: process, Transport: network, Liveness: monitor}),
 		Witness:  node.witness, Random: cluster.world.NewRandom(), Logger: logger,

@@ -49,6 +49,8 @@ type compactionState struct {
 	runningBytes, tableBytes int64
 	// isSpaceNeeded is set while the node has too much garbage, or a full disk.
 	isSpaceNeeded bool
+	// reclamationDebtBytes is how far the rewrites of single tables are ahead of their budget.
+	reclamationDebtBytes int64
 	// backlogBytes is the input of the running and the waiting compactions.
 	backlogBytes atomic.Int64
 	// isUrgent is set while space is needed, or a shard is behind the erasure schedule.
@@ -103,6 +105,7 @@ func (store *Store) measureGarbage() {
 	state := &store.maintenance.compactions
 	wasSpaceNeeded := state.isSpaceNeeded
 	state.tableBytes = tableBytes
+	state.reclamationDebtBytes = max(state.reclamationDebtBytes-int64(reclamationBytesPerSecond*sweepInterval.Seconds()), 0)
 	state.isSpaceNeeded = store.maintenance.isDiskFull || float64(garbageBytes) > maxNodeGarbageFraction*float64(tableBytes)
 	state.isUrgent.Store(state.isSpaceNeeded || isErasureLate)
 	if state.isSpaceNeeded && !wasSpaceNeeded {
@@ -120,15 +123,13 @@ func (store *Store) startCompactions() {
 	}
 	var candidates []candidate
 	state, physicalTime := &store.maintenance.compactions, store.options.Clock.GetPhysicalTime()
-	backlogBytes := state.runningBytes
+	backlogBytes, options := state.runningBytes, store.getSpaceOptions()
 	for local := range store.listReplicas() {
 		if !local.needsCompaction || local.isCompacting {
 			continue
 		}
-		plan := local.replica.GetMachine().GetTree().PlanCompaction(lsm.PlanOptions{
-			EraseThrough:     store.getShardErasureTarget(local.id, local.replica.GetCheckpointState().GCThreshold, physicalTime),
-			ToleratesGarbage: !state.isSpaceNeeded,
-		})
+		options.EraseThrough = store.getShardErasureTarget(local.id, local.replica.GetCheckpointState().GCThreshold, physicalTime)
+		plan := local.replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})
 			backlogBytes += plan.InputBytes
@@ -158,6 +159,7 @@ func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction)
 		case err != nil:
 			store.handleStorageError(compacted, err)
 		}
+		state.reclamationDebtBytes += compaction.ReclamationBytes
 		local.isCompacting = false
 		store.startCompactions()
 	})

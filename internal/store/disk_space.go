@@ -17,7 +17,12 @@ func (budgets Budgets) getDiskReserve(usage env.DiskUsage) uint64 {
 	return max(min(usage.TotalBytes/10, largeDiskReserveBytes), min(usage.TotalBytes/4, 2*uint64(budgets.WriteBufferBytes)))
 }
 
-// reservingFS keeps tables out of the last quarter of the reserve. A flush, compaction or snapshot
+// getLogReserve returns the part of the reserve that tables may not use.
+func (budgets Budgets) getLogReserve(usage env.DiskUsage) uint64 {
+	return budgets.getDiskReserve(usage) / 4
+}
+
+// reservingFS keeps tables out of the log's reserve. A flush, compaction or snapshot
 // is retried after ENOSPC, whereas a failed write to the log or the manifest stops the node.
 type reservingFS struct {
 	env.FS
@@ -51,7 +56,7 @@ func (file reservingFile) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	if keptBytes := file.system.budgets.getDiskReserve(usage) / 4; usage.AvailableBytes < keptBytes+uint64(len(data)) {
+	if keptBytes := file.system.budgets.getLogReserve(usage); usage.AvailableBytes < keptBytes+uint64(len(data)) {
 		return 0, fmt.Errorf("%d bytes are free, of which %d are kept for the log: %w", usage.AvailableBytes, keptBytes, syscall.ENOSPC)
 	}
 	return file.File.WriteAt(data, offset)

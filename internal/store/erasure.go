@@ -96,7 +96,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	if hold := store.maintenance.erasure.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
 		threshold = min(threshold, hold)
 	}
-	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold {
+	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || store.isEarlyGCDue(local, threshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, retryFailure)
 	}

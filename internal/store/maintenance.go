@@ -55,6 +55,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	physicalTime := store.options.Clock.GetPhysicalTime()
 	for local := range store.listReplicas() {
 		store.advanceErasure(local, physicalTime)
+		store.reclaimSpace(local)
 		if merge := local.replica.GetMachine().GetTree().PlanTombstoneMerge(); merge != nil {
 			store.options.Executor.Submit(env.TaskBackground, merge)
 		}
@@ -136,7 +137,7 @@ func (store *Store) truncateLog() {
 	physicalTime, lowestTimestamp := store.options.Clock.GetPhysicalTime(), store.log.GetLowestTimestamp()
 	target := store.getErasureTarget(physicalTime)
 	isOld := lowestTimestamp < max(target, store.getScheduledErasureTarget(physicalTime).Add(store.getErasureSlack())) ||
-		(len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp)
+		(len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp) || store.mustReleaseLog(physicalTime)
 	// A segment that is released early can be overwritten before it is due, and so be recycled.
 	isAging := store.log.GetRecyclableTimestamp() < store.getScheduledErasureTarget(physicalTime).Add(3*store.getErasureSlack())
 	if logBytes <= limit && !isOld && !isAging {

@@ -1,0 +1,150 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// startClusterWithHistory returns a cluster whose erasure schedule, like the default one, frees nothing for hours.
+func startClusterWithHistory(t *testing.T, history time.Duration) *testCluster {
+	cluster := startTestCluster(t, 5)
+	cluster.restartWithHistory(history)
+	return cluster
+}
+
+func (cluster *testCluster) restartWithHistory(history time.Duration) {
+	cluster.history, cluster.erasureDeadline = history, 24*time.Hour
+	for _, node := range cluster.nodes {
+		node.kill()
+		cluster.startNode(node)
+		cluster.waitUntil("a verified replica", 5*time.Second, node.isVerified)
+	}
+}
+
+func (cluster *testCluster) getMaxFileBytes(suffix string) (maxBytes int) {
+	for _, node := range cluster.nodes {
+		byteCount := 0
+		for _, name := range node.listFiles(suffix) {
+			byteCount += len(node.fileSystem.ReadFile(name))
+		}
+		maxBytes = max(maxBytes, byteCount)
+	}
+	return maxBytes
+}
+
+func formatTenantKey(index int) string { return fmt.Sprintf("tenant%d/%04d", index%4, index) }
+
+// putTenantRows writes to four tenants in turn, until the disk is full or maxRowCount is reached.
+func (cluster *testCluster) putTenantRows(maxRowCount int) (rowCount int) {
+	value := makeIncompressibleValue(8 << 10)
+	for ; rowCount < maxRowCount; rowCount++ {
+		cluster.world.RunFor(50 * time.Millisecond)
+		response := cluster.sendRequest(cluster.waitForLeader(), cluster.makePut(formatTenantKey(rowCount), value), time.Second)
+		if response.GetError().GetCode() == pb.ErrorCode_ERROR_CODE_DISK_FULL {
+			cluster.world.RunFor(3 * time.Second) // A compaction may have needed the space only briefly.
+			if cluster.getPutRefusal() != "" {
+				break
+			}
+		}
+	}
+	return rowCount
+}
+
+func (cluster *testCluster) getPutRefusal() string {
+	return cluster.waitForLeader().store.GetPutRefusal(testShardID)
+}
+
+// deleteTenants removes the first tenantCount tenants of putTenantRows.
+func (cluster *testCluster) deleteTenants(tenantCount, rowCount int, usesPointDeletes bool) {
+	request := cluster.makePut("", "")
+	request.Write.Mutations = nil
+	if !usesPointDeletes {
+		spans := []*pb.Span{{Start: []byte("tenant"), End: fmt.Append(nil, "tenant", tenantCount)}}
+		request.Write.RangeDeletes = spans
+		request.Write.Cutoff = uint64(cluster.waitForLeader().store.shardsByID[testShardID].replica.GetState().HighestTimestamp)
+	}
+	for index := 0; usesPointDeletes && index < rowCount; index++ {
+		if index%4 < tenantCount {
+			request.Write.Mutations = append(request.Write.Mutations, &pb.Mutation{Key: []byte(formatTenantKey(index)), Delete: true})
+		}
+	}
+	cluster.sendToLeader(request)
+}
+
+var deletions = map[string]struct {
+	tenantCount      int
+	usesPointDeletes bool
+}{
+	"purge of all tenants": {4, false}, "purge of one tenant": {1, false},
+	"point deletes of all tenants": {4, true}, "point deletes of one tenant": {1, true},
+}
+
+func TestIdleShardFreesSpaceWithinAMinuteAfterTheHistory(t *testing.T) {
+	// The regular steps of the GC threshold are 75 s apart.
+	const history, rowCount = 10 * time.Minute, 400
+	for name, deletion := range deletions {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithHistory(t, history)
+			cluster.putTenantRows(rowCount)
+			readTimestamp := cluster.put("last", "value")
+			cluster.deleteTenants(deletion.tenantCount, rowCount, deletion.usesPointDeletes)
+			cluster.world.RunFor(history - time.Second)
+			require.NotEmpty(t, cluster.sendToLeader(makeGet(formatTenantKey(0), readTimestamp)).Get.GetRow().GetValue())
+			cluster.world.RunFor(time.Minute)
+			const tenantBytes = rowCount / 4 * (8 << 10)
+			require.InDelta(t, (4-deletion.tenantCount)*tenantBytes, cluster.getMaxFileBytes(".table"), tenantBytes/8)
+			require.Equal(t, "value", cluster.get("last"))
+		})
+	}
+}
+
+func TestShorterHistoryFreesAFullDiskAtOnce(t *testing.T) {
+	const capacityBytes = 4 << 20
+	for _, name := range []string{"purge of all tenants", "purge of one tenant", "point deletes of all tenants"} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithHistory(t, 4*time.Hour)
+			for _, node := range cluster.nodes {
+				node.fileSystem.SetCapacity(capacityBytes)
+			}
+			rowCount := cluster.putTenantRows(1000)
+			cluster.deleteTenants(deletions[name].tenantCount, rowCount, deletions[name].usesPointDeletes)
+			cluster.world.RunFor(10 * time.Second)
+			require.Contains(t, cluster.getPutRefusal(), "is full")
+
+			cluster.restartWithHistory(5 * time.Second)
+			cluster.world.RunFor(5 * time.Second)
+			require.Empty(t, cluster.getPutRefusal())
+			require.Greater(t, cluster.putTenantRows(1000), rowCount*deletions[name].tenantCount/4*3/4)
+		})
+	}
+}
+
+// The disk has no room for a flush until the flush may omit the purged rows.
+func TestCheckpointThatFindsTheDiskFullAdoptsALaterGCThreshold(t *testing.T) {
+	cluster := startClusterWithHistory(t, 20*time.Second)
+	node := cluster.listFollowers()[0]
+	rowCount := cluster.putTenantRows(200)
+	for node.store.engine.GetBufferBytes() < 256<<10 {
+		cluster.putTenantRows(4)
+	}
+	usedBytes := 0
+	for _, name := range node.fileSystem.ListFiles() {
+		usedBytes += len(node.fileSystem.ReadFile(name))
+	}
+	// Tables may use the space above a sixteenth of this disk.
+	node.fileSystem.SetCapacity(int64(usedBytes+16<<10) * 16 / 15)
+	replica := node.store.shardsByID[testShardID].replica
+	node.process.Post(replica.RequestCheckpoint)
+	cluster.world.RunFor(2 * time.Second)
+	require.True(t, replica.IsCheckpointing())
+
+	cluster.deleteTenants(4, rowCount, false)
+	cluster.world.RunFor(25 * time.Second)
+	require.False(t, slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.store.maintenance.isDiskFull }))
+}
