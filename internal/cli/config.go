@@ -3,20 +3,42 @@ package cli
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 )
+
+const variablePrefix = "TIDEMARK_"
+
+func getVariableName(flag *pflag.Flag) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+}
+
+// warnAboutUnknownVariables names the variables that no command reads. They are not an error, because
+// Kubernetes defines such variables for a service named tidemark.
+func (app *app) warnAboutUnknownVariables(root *cobra.Command) {
+	isKnown := map[string]bool{}
+	for _, flags := range []*pflag.FlagSet{root.PersistentFlags(), newStartCommand(app).Flags()} {
+		flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag)] = true })
+	}
+	for _, entry := range os.Environ() {
+		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] {
+			fmt.Fprintf(app.stderr, "Warning: the environment variable %s is ignored: it names no global flag and no flag of 'start'.\n", name)
+		}
+	}
+}
 
 // applyEnvironment sets each flag that is still unset from its variable: --data-dir from
 // TIDEMARK_DATA_DIR. An empty variable counts as unset.
 func applyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "TIDEMARK_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		variable := getVariableName(flag)
 		if value := os.Getenv(variable); value != "" && !flag.Changed {
 			if err := flags.Set(flag.Name, value); err != nil {
 				failures = append(failures, newInputError("environment variable %s: %w", variable, err))

@@ -129,6 +129,7 @@ func newRootCommand(app *app) *cobra.Command {
 	flags.StringVar(&app.certsDirectory, "certs-dir", "", "the `directory` of the certificates for mutual TLS (default: no TLS)")
 	flags.StringVar(&app.user, "user", security.AdminUser, "use this user's client certificate from --certs-dir")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		app.warnAboutUnknownVariables(root)
 		if err := applyEnvironment(flags); err != nil {
 			return err
 		}

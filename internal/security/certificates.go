@@ -16,10 +16,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 )
 
@@ -35,6 +36,8 @@ const (
 const clockTolerance = time.Hour
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+var hostNamePattern = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 func validateName(kind, name string) error {
 	if !namePattern.MatchString(name) {
@@ -87,16 +90,16 @@ func CreateAuthority(options IssueOptions) (*x509.Certificate, error) {
 }
 
 // CreateNodeCertificate writes a certificate for a node that clients reach at hosts, which are
-// DNS names and IP addresses.
+// DNS names and IP addresses. An IPv6 address may have brackets and a zone, which the certificate omits.
 func CreateNodeCertificate(options IssueOptions, hosts []string) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: NodeUser}, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	for _, host := range hosts {
-		if address := net.ParseIP(host); address != nil {
-			template.IPAddresses = append(template.IPAddresses, address)
-		} else if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
+		if address, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
+			template.IPAddresses = append(template.IPAddresses, address.AsSlice())
+		} else if !hostNamePattern.MatchString(host) {
 			return nil, fmt.Errorf("host is %q, expected a DNS name or an IP address without a port", host)
 		} else {
 			template.DNSNames = append(template.DNSNames, host)
@@ -130,7 +133,7 @@ func issueCertificate(options IssueOptions, template *x509.Certificate) (*x509.C
 	template.NotBefore, template.NotAfter = time.Now().Add(-clockTolerance), time.Now().Add(options.Lifetime)
 	issuer, issuerKey := template, crypto.PrivateKey(key)
 	if !template.IsCA {
-		authority, err := tls.LoadX509KeyPair(options.Authority.CertificatePath, options.Authority.KeyPath)
+		authority, err := loadAuthority(options.Authority)
 		if err != nil {
 			return nil, fmt.Errorf("load the certificate authority: %w", err)
 		}
@@ -154,6 +157,21 @@ func issueCertificate(options IssueOptions, template *x509.Certificate) (*x509.C
 		return nil, err
 	}
 	return x509.ParseCertificate(encoded)
+}
+
+// loadAuthority returns the authority that the key belongs to. During a rotation the file has several.
+func loadAuthority(files KeyPair) (authority tls.Certificate, err error) {
+	certificates, certificateErr := ReadCertificates(files.CertificatePath)
+	key, keyErr := readPEM(files.KeyPath)
+	if err := errors.Join(certificateErr, keyErr); err != nil {
+		return authority, err
+	}
+	for _, certificate := range certificates {
+		if authority, err = tls.X509KeyPair(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), key); err == nil {
+			return authority, nil
+		}
+	}
+	return authority, fmt.Errorf("%s matches no authority in %s: %w", files.KeyPath, files.CertificatePath, err)
 }
 
 // writePEM replaces path atomically, because a running node may read it.
