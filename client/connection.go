@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/url"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/mem"
 
@@ -88,12 +85,7 @@ func newConnection(client *Client, node identity.NodeID, address string) *connec
 
 // newChannel returns a gRPC channel that has not connected yet.
 func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
-	if client.options.TLS != nil {
-		transportCredentials = credentials.NewTLS(client.options.TLS)
-	}
-	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
+	return recipient.NewChannel(address, client.options.TLS, append([]grpc.DialOption{
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(socketBufferBytes),

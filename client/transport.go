@@ -43,9 +43,9 @@ func (connection *connection) openTransport(ctx context.Context, channel *grpc.C
 	}
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	stream := socket
-	if config := client.options.TLS.Clone(); config != nil {
-		host, _, _ := net.SplitHostPort(address) // The dialer has checked it.
-		config.NextProtos, config.ServerName = []string{framed.Protocol}, cmp.Or(config.ServerName, host)
+	if client.options.TLS != nil {
+		config := recipient.NewTLSConfig(client.options.TLS, address)
+		config.NextProtos = []string{framed.Protocol}
 		secured := tls.Client(&framed.Socket{Conn: socket}, config)
 		if err := secured.HandshakeContext(ctx); err != nil {
 			return nil, err

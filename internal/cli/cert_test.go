@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/local/localtest"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -47,4 +52,27 @@ func TestNodeCertificateHosts(t *testing.T) {
 	certificates, err := security.ReadCertificates(filepath.Join(directory, "node.crt"))
 	require.NoError(t, err)
 	require.Equal(t, []string{"*.db.test", "::1", "fe80::1", "fe80::2", "10.0.0.1"}, summarizeCertificate("", certificates[0]).Hosts)
+}
+
+func TestSecureNodeAtAnAddressWithAZone(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "[::1%lo]:0")
+	if err != nil {
+		t.Skip("the machine has no IPv6 loopback address: ", err)
+	}
+	address := fmt.Sprintf("[::1%%lo]:%d", listener.Addr().(*net.TCPAddr).Port)
+	require.NoError(t, listener.Close())
+	directory := t.TempDir()
+	runner := commandRunner{t, []string{"--certs-dir", directory, "--endpoints", address}}
+	runner.requireExit(exitSuccess, "cert", "create-ca")
+	runner.requireExit(exitSuccess, "cert", "create-node", "[::1%lo]")
+	runner.requireExit(exitSuccess, "cert", "create-client", "admin")
+	localtest.StartCluster(t, local.Options{NodeCount: 1, CertsDirectory: directory, ConfigureProcess: func(node *local.Node, process *local.Process) {
+		for index, argument := range process.Arguments {
+			process.Arguments[index] = strings.ReplaceAll(argument, node.Address, address)
+		}
+		node.Address = address
+	}})
+	runner.requireExit(exitSuccess, "put", "key", "value")
+	runner.requireExit(exitSuccess, "status")
 }

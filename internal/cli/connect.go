@@ -2,14 +2,11 @@ package cli
 
 import (
 	"context"
-	"crypto/tls"
-	"net/url"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/recipient"
 )
 
 // maxAdminResponseBytes fits the status of the largest cluster.
@@ -43,8 +40,7 @@ func (app *app) connect() (grpc.ClientConnInterface, error) {
 	connection := &failoverConnection{addresses: app.endpoints, clusterID: &app.clusterID}
 	for _, address := range app.endpoints {
 		// Like the Go client, commands connect directly, whatever HTTPS_PROXY says.
-		endpoint, err := grpc.NewClient("passthrough:///"+url.PathEscape(address), grpc.WithNoProxy(),
-			grpc.WithTransportCredentials(getCredentials(tlsConfig)),
+		endpoint, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
 		if err != nil {
 			return nil, err
@@ -53,11 +49,4 @@ func (app *app) connect() (grpc.ClientConnInterface, error) {
 		connection.endpoints = append(connection.endpoints, endpoint)
 	}
 	return connection, nil
-}
-
-func getCredentials(config *tls.Config) credentials.TransportCredentials {
-	if config == nil {
-		return insecure.NewCredentials()
-	}
-	return credentials.NewTLS(config)
 }

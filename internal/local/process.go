@@ -2,6 +2,7 @@ package local
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
@@ -15,13 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -226,16 +226,15 @@ func (node *Node) GetURL() string {
 
 // Dial returns a gRPC connection to the node, which reconnects promptly after a restart.
 func (node *Node) Dial() (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
+	var tlsConfig *tls.Config
 	if node.usesTLS() {
 		files, err := security.LoadNodeCredentials(node.cluster.state.CertsDirectory)
 		if err != nil {
 			return nil, err
 		}
-		transportCredentials = credentials.NewTLS(files.NewPeerConfig())
+		tlsConfig = files.NewPeerConfig()
 	}
-	return grpc.NewClient("passthrough:///"+node.Address,
-		grpc.WithTransportCredentials(transportCredentials),
+	return recipient.NewChannel(node.Address, tlsConfig,
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: pollInterval, Multiplier: 1.2, MaxDelay: 10 * pollInterval},

@@ -5,20 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -82,11 +80,7 @@ type probeResult struct {
 // callFormation runs call on a connection of its own, so that no reconnection backoff delays it.
 func callFormation[T any](ctx context.Context, config *Config, address string, timeout time.Duration,
 	call func(context.Context, pb.FormationClient) (*T, error)) (*T, error) {
-	transportCredentials := insecure.NewCredentials()
-	if config.Credentials != nil {
-		transportCredentials = credentials.NewTLS(config.Credentials.NewPeerConfig())
-	}
-	connection, err := grpc.NewClient("passthrough:///"+url.PathEscape(address), grpc.WithTransportCredentials(transportCredentials),
+	connection, err := recipient.NewChannel(address, config.Credentials.NewPeerConfig(),
 		grpc.WithNoProxy(), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(pb.MaxMessageBytes)))
 	if err != nil {
 		return nil, err

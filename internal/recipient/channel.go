@@ -1,0 +1,36 @@
+package recipient
+
+import (
+	"cmp"
+	"crypto/tls"
+	"net"
+	"net/url"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// NewTLSConfig returns a copy of config that expects the host of address, unless config names a server.
+// A certificate's IPv6 addresses have no zone.
+func NewTLSConfig(config *tls.Config, address string) *tls.Config {
+	host, _, _ := net.SplitHostPort(address) // A malformed address fails when it is dialed.
+	host, _, _ = strings.Cut(host, "%")
+	config = config.Clone()
+	config.ServerName = cmp.Or(config.ServerName, host)
+	return config
+}
+
+// NewChannel returns a gRPC channel to address that has not connected yet. tlsConfig may be nil.
+func NewChannel(address string, tlsConfig *tls.Config, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	transportCredentials := insecure.NewCredentials()
+	if tlsConfig != nil {
+		if strings.Contains(address, "%") { // gRPC derives any other server name itself.
+			tlsConfig = NewTLSConfig(tlsConfig, address)
+		}
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
+	options = append([]grpc.DialOption{grpc.WithTransportCredentials(transportCredentials)}, options...)
+	return grpc.NewClient("passthrough:///"+url.PathEscape(address), options...)
+}
