@@ -18,8 +18,10 @@ type client struct {
 	// isDirect makes it send writes and gets to leaders, instead of through any node's coordinator.
 	isDirect                bool
 	timeout, attemptTimeout time.Duration
-	sequencer               routing.Sequencer
-	routes                  *routing.Cache
+	// clockOffset is added to the timestamps of its request IDs.
+	clockOffset time.Duration
+	sequencer   routing.Sequencer
+	routes      *routing.Cache
 }
 
 var errNoResponse = errors.New("no response")
@@ -63,7 +65,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 		target.onStop = append(target.onStop, func() { fail(true) })
 		responseCount := 0
 		process.Post(func() {
-			server.Serve(received, func(response *pb.Response) {
+			cluster.serveRequest(target, received, func(response *pb.Response) {
 				if responseCount++; responseCount > 1 {
 					cluster.reportFailure("node %d responded twice to %v", id, request)
 				}
@@ -147,7 +149,7 @@ func (call *call) handleResponse(response *pb.Response) {
 
 // sendWrite gives write a request ID, and a new one after each abort.
 func (client *client) sendWrite(write *pb.WriteRequest, deadline time.Duration, done func(*pb.Response)) {
-	write.Id = &pb.RequestId{ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime()))}
+	write.Id = &pb.RequestId{ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime().Add(client.clockOffset)))}
 	write.Id.Sequence, write.LowestUnansweredSequence = client.sequencer.Issue()
 	client.startCall(&pb.Request{Write: write}, deadline, func(response *pb.Response) {
 		client.sequencer.Release(write.Id.Sequence)

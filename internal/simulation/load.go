@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -19,6 +20,9 @@ const (
 func (cluster *cluster) startLoad() {
 	for index := range clientCount {
 		cluster.clients = append(cluster.clients, cluster.newClient(index%2 == 0, drawDuration(cluster.random, 100*time.Millisecond, 2*time.Second)))
+		if cluster.requestLifetime != 0 {
+			cluster.clients[index].clockOffset = cluster.requestLifetime - shard.RequestLifetime
+		}
 	}
 	cluster.scheduleCalls()
 	if cluster.shardLead > 0 {
@@ -171,6 +175,13 @@ func (cluster *cluster) drawRecentPut() (key []byte, commit uint64) {
 func (cluster *cluster) drawWrite() *pb.WriteRequest {
 	random, write := cluster.random, &pb.WriteRequest{}
 	mutationCount := drawElement(random, 1, 1, 2, 4)
+	isLarge := cluster.largeWriteCount > 0 && random.IntN(8) == 0
+	if isLarge {
+		cluster.largeWriteCount--
+		mutationCount = drawElement(random, 1, 2, 2)
+	} else if cluster.hasWideWrites {
+		mutationCount = 2 + random.IntN(5)
+	}
 	if random.IntN(6) == 0 {
 		mutationCount = drawElement(random, 0, 0, 1)
 		for range drawElement(random, 1, 1, 2) {
@@ -187,6 +198,9 @@ func (cluster *cluster) drawWrite() *pb.WriteRequest {
 		mutation := &pb.Mutation{Key: makeKey(index), Delete: random.IntN(7) == 0}
 		if !mutation.Delete {
 			mutation.Value = cluster.drawValue()
+			if isLarge { // Two exceed transport.MaxCopiedBytes.
+				mutation.Value = append(mutation.Value, cluster.drawPadding(530_000)...)
+			}
 		}
 		write.Mutations = append(write.Mutations, mutation)
 	}

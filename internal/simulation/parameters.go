@@ -20,6 +20,7 @@ const (
 // parameters are one run's settings. Each seed enables only some of the faults and features, so
 // that the enabled ones occur often enough to interact.
 type parameters struct {
+	profile string
 	// warmUpDuration is the time for which the cluster forms without load or faults.
 	warmUpDuration, loadDuration, callInterval time.Duration
 	// faultInterval and actionInterval are the mean times between faults and between operator actions.
@@ -46,13 +47,26 @@ type parameters struct {
 	responseLoss float64
 	// waitsForErasure extends the run until a purge of every key is reported erased.
 	waitsForErasure bool
+
+	maxFaultDuration, readBurstInterval time.Duration
+	// These are the probabilities of a fault right after a new descriptor, and after a replica's change of term or verification.
+	descriptorFaultProbability, electionFaultProbability float64
+	// clockRate and timerSalt choose the timeouts; see scaleTimeouts. Zero keeps those of production.
+	clockRate int
+	timerSalt uint64
+	// requestLifetime is how long a write can be retried, unless it is zero. The clients' clocks are late by the rest.
+	requestLifetime time.Duration
+	// exitDelay is how long a node keeps running after a fatal error.
+	exitDelay                                                                time.Duration
+	maxSplitCount, missingFounderCount, largeWriteCount, extraRoundCount     int
+	damagesFinalDisks, hasFaultyMinority, hasLargeClockErrors, hasWideWrites bool
 }
 
-func drawParameters(random *rand.Rand, faults []Fault) parameters {
+func drawParameters(random *rand.Rand, options Options) parameters {
 	drawn := parameters{
 		loadDuration:   drawDuration(random, 500*time.Millisecond, 2*time.Second) * drawElement[time.Duration](random, 1, 1, 1, 1, 1, 1, 1, 4),
 		warmUpDuration: drawElement(random, 0, 300*time.Millisecond, 300*time.Millisecond, 300*time.Millisecond),
-		faults:         faults,
+		faults:         drawSubset(random, ListFaults()),
 		actions:        drawSubset(random, allActions),
 		machineCount:   drawElement(random, 5, 5, 5, 6, 6, 7, 8),
 		shardCount:     drawElement(random, 1, 2, 2, 3),
@@ -77,20 +91,29 @@ func drawParameters(random *rand.Rand, faults []Fault) parameters {
 		shardLead:       drawElement(random, 0, 0, 0, 3*maxClockOffset),
 		isSlow:          random.IntN(3) == 0,
 		responseLoss:    drawElement(random, 0, 0, 0.05, 0.2),
+		clockRate:       drawElement(random, 1, 1, 1, 1, 1, 2, 2, 6),
+		timerSalt:       drawElement(random, 0, random.Uint64()),
+		exitDelay:       drawElement(random, 0, 300*time.Millisecond),
+
+		maxFaultDuration: 1500 * time.Millisecond, descriptorFaultProbability: 0.2, maxSplitCount: 3,
 	}
 	drawn.callInterval = drawDuration(random, drawn.loadDuration/100, drawn.loadDuration/25)
 	drawn.faultInterval = drawDuration(random, drawn.loadDuration/16, drawn.loadDuration/3)
 	drawn.actionInterval = drawDuration(random, drawn.loadDuration/12, drawn.loadDuration/2)
+	drawn.readBurstInterval = 200 * time.Millisecond
+	profile := drawProfile(random, options.Profile)
+	drawn.profile = profile.name
+	profile.configure(&drawn, random)
 	drawn.erasureDeadline = drawn.historyDuration + drawElement(random, time.Second, 4*time.Second)
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory
 	} else {
 		drawn.waitsForErasure = random.IntN(8) == 0
 	}
-	if faults == nil {
-		drawn.faults = drawSubset(random, ListFaults())
+	if options.Faults != nil {
+		drawn.faults = options.Faults
 	}
-	if !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
+	if !drawn.damagesFinalDisks && !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
 		drawn.recoveryTimeout = drawElement(random, 0, 0, 100*time.Millisecond)
 	}
 	return drawn

@@ -65,7 +65,7 @@ func newFullScan(readTimestamp uint64) *pb.Request {
 // requireProgress fails the run unless findProblem returns nil within progressTimeout.
 func (cluster *cluster) requireProgress(findProblem func() error) {
 	if !cluster.waitUntil(func() bool { return findProblem() == nil }, progressTimeout) && cluster.failure == nil {
-		cluster.reportFailure("no progress: %v\n%s", findProblem(), cluster.describeReplicas())
+		cluster.reportStall(findProblem())
 	}
 }
 
@@ -118,7 +118,11 @@ func (cluster *cluster) findProblem() error {
 			return fmt.Errorf("machine %d (node %d) does not run", machine.index, machine.id)
 		}
 	}
-	for _, shard := range cluster.listShards() {
+	shards := cluster.listShards()
+	if expected := len(cluster.replication.shards); len(shards) < expected {
+		return fmt.Errorf("%d shards have a running replica, expected %d", len(shards), expected)
+	}
+	for _, shard := range shards {
 		if err := shard.findProblem(); err != nil {
 			return err
 		}

@@ -252,6 +252,7 @@ func TestCorruptFollowerOfAnIdleShardIsRebuilt(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		scenario.putKey(1, 1)
 		scenario.runFor(time.Second)
+		scenario.everDamaged[scenario.listVoters()[1].id] = true
 		follower := scenario.listVoters()[1].node
 		follower.Loop.Post(func() {
 			follower.Store.WaitForTimestamp(firstShard, keyspan.Span{}, 1, func(machine *shard.Machine, _ *pb.Error) {

@@ -2,6 +2,7 @@ package simenv
 
 import (
 	"bytes"
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"slices"
@@ -28,6 +29,9 @@ var DefaultConditions = Conditions{Latency: Latency{Min: 100 * time.Microsecond,
 
 // Filter sees each message as it leaves, and drops it by returning false.
 type Filter func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool
+
+// Interceptor sees each message as it leaves. It drops it, or delays it so that later messages overtake it.
+type Interceptor func(from, to identity.NodeID, channel transport.Channel, payload []byte) (delay time.Duration, isDropped bool)
 
 type linkKey struct{ from, to identity.NodeID }
 
@@ -69,6 +73,24 @@ func (world *World) Heal() {
 
 // SetFilter installs filter, or removes the current one if it is nil.
 func (world *World) SetFilter(filter Filter) { world.filter = filter }
+
+// AddInterceptor installs interceptor beside the others, until remove is called.
+func (world *World) AddInterceptor(interceptor Interceptor) (remove func()) {
+	world.interceptors = append(world.interceptors, &interceptor)
+	return func() {
+		world.interceptors = slices.DeleteFunc(world.interceptors, func(other *Interceptor) bool { return other == &interceptor })
+	}
+}
+
+// interceptMessage applies the filter and the interceptors.
+func (world *World) interceptMessage(from identity.NodeID, outgoing *message) (delay time.Duration, isDropped bool) {
+	isDropped = world.filter != nil && !world.filter(from, outgoing.to, outgoing.channel, outgoing.payload)
+	for _, interceptor := range world.interceptors {
+		addedDelay, drops := (*interceptor)(from, outgoing.to, outgoing.channel, outgoing.payload)
+		delay, isDropped = max(delay, addedDelay), isDropped || drops
+	}
+	return delay, isDropped
+}
 
 // SetDuplicationFilter limits duplication to the messages for which filter returns true.
 func (world *World) SetDuplicationFilter(filter Filter) { world.duplicationFilter = filter }
@@ -123,12 +145,21 @@ type Transport struct {
 	outbox      []message
 	// lazyMessages wait for a Send to their node, or for a timer.
 	lazyMessages []message
+	receipts     map[identity.NodeID]*receipt
 }
+
+// receipt has the highest sendEvent and echoEvent among the messages received from one peer.
+type receipt struct{ sendEvent, echoEvent uint64 }
 
 type message struct {
 	to      identity.NodeID
 	channel transport.Channel
 	payload []byte
+	// retainedParts are the sender's own buffers, by their offset in payload. TCP would still read them.
+	retainedParts map[int][]byte
+	// sendEvent is the event in which the message left. echoEvent is the highest sendEvent that its
+	// sender had then received from its destination.
+	sendEvent, echoEvent uint64
 }
 
 // NewTransport connects the process to the network as node, in place of that node's earlier
@@ -140,6 +171,7 @@ func (process *Process) NewTransport(node identity.NodeID, address string, clock
 		addresses: map[identity.NodeID]string{node: address},
 		boots:     map[identity.NodeID]*Process{node: process},
 		peers:     map[identity.NodeID]struct{}{},
+		receipts:  map[identity.NodeID]*receipt{},
 	}
 	process.world.transports[node] = process.transport
 	return process.transport
@@ -161,6 +193,21 @@ func (network *Transport) GetBootID(node identity.NodeID) identity.BootID {
 		return process.bootID
 	}
 	return 0
+}
+
+// HasRoundTripSince reports whether peer has received a message that this process sent in or after the
+// given event, and this process has received a later one from peer.
+func (network *Transport) HasRoundTripSince(peer identity.NodeID, event uint64) bool {
+	return network.getReceipt(peer).echoEvent >= event
+}
+
+func (network *Transport) getReceipt(peer identity.NodeID) *receipt {
+	found := network.receipts[peer]
+	if found == nil {
+		found = &receipt{}
+		network.receipts[peer] = found
+	}
+	return found
 }
 
 // SubscribeDisconnect implements transport.Transport.
@@ -202,6 +249,16 @@ func (network *Transport) SendLazy(to identity.NodeID, channel transport.Channel
 
 func (network *Transport) newMessage(to identity.NodeID, channel transport.Channel, parts [][]byte) (outgoing message, isValid bool) {
 	outgoing = message{to: to, channel: channel, payload: bytes.Join(parts, nil)}
+	offset := 0
+	for _, part := range parts {
+		if len(part) > transport.MaxCopiedBytes {
+			if outgoing.retainedParts == nil {
+				outgoing.retainedParts = map[int][]byte{}
+			}
+			outgoing.retainedParts[offset] = part
+		}
+		offset += len(part)
+	}
 	target := network.process.world.transports[to]
 	hasAddress := target == nil || target.address == "" || target.address == network.addresses[to]
 	return outgoing, hasAddress && len(outgoing.payload) <= transport.MaxMessageBytes
@@ -221,20 +278,33 @@ func (network *Transport) flushOutbox() {
 	if network.clock != nil {
 		timestamp = network.clock.GetTimestamp()
 	}
-	for _, outgoing := range outbox {
+	for index := range outbox {
+		outgoing := &outbox[index]
 		world.Trace(uint64(crc32.ChecksumIEEE(outgoing.payload))<<32 | uint64(outgoing.to))
 		if outgoing.to == network.node {
 			network.process.Post(func() { network.deliverMessage(network, outgoing, timestamp) })
-		} else if world.filter == nil || world.filter(network.node, outgoing.to, outgoing.channel, outgoing.payload) {
+		} else if delay, isDropped := world.interceptMessage(network.node, outgoing); !isDropped {
+			outgoing.sendEvent, outgoing.echoEvent = world.eventCount, network.getReceipt(outgoing.to).sendEvent
 			network.peers[outgoing.to] = struct{}{}
 			mayDuplicate := world.duplicationFilter == nil || world.duplicationFilter(network.node, outgoing.to, outgoing.channel, outgoing.payload)
-			world.transmit(network.node, outgoing.to, mayDuplicate, func() { network.handleArrival(outgoing, timestamp) })
+			world.transmit(network.node, outgoing.to, mayDuplicate, func() {
+				if delay == 0 {
+					network.handleArrival(outgoing, timestamp)
+				} else {
+					world.Schedule(delay, func() { network.handleArrival(outgoing, timestamp) })
+				}
+			})
 		}
 	}
 }
 
 // handleArrival runs when a message from network reaches its destination's machine.
-func (network *Transport) handleArrival(outgoing message, timestamp hlc.Timestamp) {
+func (network *Transport) handleArrival(outgoing *message, timestamp hlc.Timestamp) {
+	for offset, part := range outgoing.retainedParts {
+		if !bytes.HasPrefix(outgoing.payload[offset:], part) {
+			panic(fmt.Sprintf("node %d modified a message part above transport.MaxCopiedBytes after it sent it", network.node))
+		}
+	}
 	world := network.process.world
 	switch target := world.transports[outgoing.to]; {
 	case target != nil && target.process.isPoweredOff:
@@ -246,11 +316,13 @@ func (network *Transport) handleArrival(outgoing message, timestamp hlc.Timestam
 	}
 }
 
-func (network *Transport) deliverMessage(sender *Transport, incoming message, timestamp hlc.Timestamp) {
+func (network *Transport) deliverMessage(sender *Transport, incoming *message, timestamp hlc.Timestamp) {
 	if latest := network.boots[sender.node]; latest != nil && latest.index > sender.process.index {
 		return
 	}
 	network.boots[sender.node], network.addresses[sender.node] = sender.process, sender.address
+	received := network.getReceipt(sender.node)
+	*received = receipt{max(received.sendEvent, incoming.sendEvent), max(received.echoEvent, incoming.echoEvent)}
 	if network.clock != nil {
 		network.clock.Observe(timestamp)
 	}

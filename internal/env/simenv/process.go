@@ -24,15 +24,19 @@ type Process struct {
 	world       *World
 	index       int // Position in start order.
 	bootID      identity.BootID
-	startTime   time.Duration
 	clockOffset time.Duration
 	transport   *Transport
+
+	// The monotonic clock showed monotonicBase at the world time baseTime, and runs clockRate times as fast.
+	monotonicBase, baseTime, clockRate time.Duration
+	extendDelay                        func(time.Duration) time.Duration
+	observer                           func(isCycleEnd bool)
 
 	isDead, isPoweredOff, isPaused bool
 
 	posted       []func()
 	deferred     env.DeferQueue
-	timers       env.TimerQueue
+	timers       env.TimerQueue // Its deadlines are monotonic times.
 	cycleLatency Latency
 	// cycleEvent is the next cycle, at world time cycleTime, or nil.
 	cycleEvent env.Timer
@@ -48,7 +52,7 @@ type Process struct {
 func (world *World) StartProcess() *Process {
 	world.processCount++
 	return &Process{
-		world: world, index: world.processCount, bootID: identity.BootID(world.random.Uint64() | 1), startTime: world.now,
+		world: world, index: world.processCount, bootID: identity.BootID(world.random.Uint64() | 1), baseTime: world.now, clockRate: 1,
 		cycleLatency: defaultCycleLatency, taskLatencies: defaultTaskLatencies,
 	}
 }
@@ -63,7 +67,38 @@ func (process *Process) GetWallTime() time.Time {
 
 // GetMonotonicTime implements env.Clock. It starts at zero, and advances during a pause.
 func (process *Process) GetMonotonicTime() time.Duration {
-	return process.world.now - process.startTime
+	return process.monotonicBase + (process.world.now-process.baseTime)*process.clockRate
+}
+
+// SetClockRate makes the monotonic clock run rate times as fast as the world's, which divides every timeout by rate.
+func (process *Process) SetClockRate(rate int) {
+	process.monotonicBase, process.baseTime, process.clockRate = process.GetMonotonicTime(), process.world.now, time.Duration(rate)
+	process.requestTimerCycle()
+}
+
+// AdvanceMonotonicTime expires every timeout that has less than duration left.
+func (process *Process) AdvanceMonotonicTime(duration time.Duration) {
+	process.monotonicBase += duration
+	process.requestTimerCycle()
+}
+
+// SetTimerExtension makes Schedule wait for extendDelay(delay), which is at least delay.
+func (process *Process) SetTimerExtension(extendDelay func(delay time.Duration) time.Duration) {
+	process.extendDelay = extendDelay
+}
+
+// SetObserver makes observer run after each callback of the loop, and at the end of each cycle.
+func (process *Process) SetObserver(observer func(isCycleEnd bool)) { process.observer = observer }
+
+// convertToWorldTime returns when the monotonic clock reaches deadline.
+func (process *Process) convertToWorldTime(deadline time.Duration) time.Duration {
+	return max(process.baseTime+(deadline-process.monotonicBase+process.clockRate-1)/process.clockRate, process.world.now)
+}
+
+func (process *Process) requestTimerCycle() {
+	if deadline, hasTimer := process.timers.GetNextDeadline(); hasTimer {
+		process.requestCycle(process.convertToWorldTime(deadline))
+	}
 }
 
 // SetClockOffset makes the wall clock jump to the true time plus offset.
@@ -93,8 +128,11 @@ func (process *Process) Defer(phase env.Phase, callback func()) {
 
 // Schedule implements env.Loop.
 func (process *Process) Schedule(delay time.Duration, callback func()) env.Timer {
-	deadline := process.world.now + max(delay, 0)
-	process.requestCycle(deadline)
+	if process.extendDelay != nil {
+		delay = process.extendDelay(delay)
+	}
+	deadline := process.GetMonotonicTime() + max(delay, 0)
+	process.requestCycle(process.convertToWorldTime(deadline))
 	return process.timers.Push(deadline, callback)
 }
 
@@ -186,19 +224,24 @@ func (process *Process) runCycle() {
 			posted = posted[1:]
 			return callback
 		}
-		if callback := process.timers.PopExpired(process.world.now, timerLimit); callback != nil {
+		if callback := process.timers.PopExpired(process.GetMonotonicTime(), timerLimit); callback != nil {
 			return callback
 		}
 		return process.deferred.Pop()
 	}
 	for callback := getNextCallback(); callback != nil && !process.isDead; callback = getNextCallback() {
-		callback()
+		if callback(); process.observer != nil {
+			process.observer(false)
+		}
+	}
+	if process.observer != nil {
+		process.observer(true)
 	}
 	process.isInCycle = false
 	if len(process.posted) > 0 {
 		process.requestCycle(process.world.now)
-	} else if deadline, hasTimer := process.timers.GetNextDeadline(); hasTimer {
-		process.requestCycle(deadline)
+	} else {
+		process.requestTimerCycle()
 	}
 }
 

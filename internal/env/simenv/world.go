@@ -46,6 +46,7 @@ type World struct {
 	links                     map[linkKey]*link
 	transports                map[identity.NodeID]*Transport // The latest of each node.
 	filter, duplicationFilter Filter
+	interceptors              []*Interceptor
 	processCount              int
 }
 

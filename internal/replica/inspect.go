@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// This file is all that the simulation's invariants and faults know of the replication protocol.
+// Production calls none of it, and it changes no state.
+
+// Inspection is a replica's state between two callbacks of the loop.
+type Inspection struct {
+	// Electorate has the voters that decide the replica's elections and commits.
+	Electorate *pb.ShardDescriptor
+	// Checkpoint is durable without the log.
+	Applied, Checkpoint *shard.State
+	// SyncedIndex is the last entry that the checkpoint or a completed log sync covers.
+	Term, CommitIndex, SyncedIndex, LastIndex, LastTerm uint64
+	// IsVerified is set if the replica may vote and confirm reads.
+	IsLeader, IsVerified bool
+}
+
+// Inspect returns the replica's state, also after Close. It does not allocate.
+func (replica *Replica) Inspect() Inspection {
+	return Inspection{
+		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
+		Term: replica.hardState.Term, CommitIndex: replica.hardState.Commit,
+		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.getLastIndex(), LastTerm: replica.GetLogTerm(replica.getLastIndex()),
+		IsLeader: replica.IsLeader(), IsVerified: replica.rejoin.IsCurrent(),
+	}
+}
+
+// GetLogTerm returns the term of the entry at index, or zero if the log does not hold it.
+func (replica *Replica) GetLogTerm(index uint64) uint64 {
+	term, _ := replica.group.Term(index)
+	return term
+}
+
+// ListVoterSets returns the sorted replica IDs that Raft counts. outgoing is empty outside a joint configuration.
+func (replica *Replica) ListVoterSets() (incoming, outgoing []uint64) {
+	voters := replica.raft.Status().Config.Voters
+	return slices.Sorted(maps.Keys(voters[0])), slices.Sorted(maps.Keys(voters[1]))
+}
+
+// ClassifyMessage returns the shard of an encoded message, and a number that only messages of its type have.
+func ClassifyMessage(payload []byte) (shardID identity.ShardID, messageType uint64) {
+	message, _ := DecodeMessage(payload)
+	return message.Shard, uint64(message.Kind)<<8 | uint64(message.Raft.GetType())
+}

@@ -1,0 +1,67 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// messageSelector reports whether a fault affects a message.
+type messageSelector func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool
+
+// hashNumber returns a pseudo-random number that depends only on salt and number.
+func hashNumber(salt, number uint64) uint64 { return rand.NewPCG(salt, number).Uint64() }
+
+// drawMessageSelector selects messages to or from target and up to four other nodes: the calls between
+// nodes, or the replica messages of some shards and types. The failure detector sees none of this.
+func (cluster *cluster) drawMessageSelector(target *machine) messageSelector {
+	random, nodes := cluster.random, []identity.NodeID{target.id}
+	for range drawElement(random, 0, 0, 1, 2, 4) {
+		nodes = append(nodes, drawElement(random, cluster.machines...).id)
+	}
+	selected := drawElement(random, transport.ChannelReplica, transport.ChannelReplica, transport.ChannelReplica, transport.ChannelRPC)
+	salt, isOutgoing := random.Uint64(), random.IntN(3) == 0
+	shardDivisor, typeDivisor := drawElement[uint64](random, 1, 1, 2, 3), drawElement[uint64](random, 1, 2, 4, 4)
+	cluster.printEvent("  channel %d of nodes %v (outgoing: %t), 1/%d of the shards, 1/%d of the types", selected, nodes, isOutgoing, shardDivisor, typeDivisor)
+	return func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+		if isOutgoing {
+			to = from
+		}
+		if channel != selected || !slices.Contains(nodes, to) {
+			return false
+		}
+		if channel != transport.ChannelReplica {
+			return true
+		}
+		shard, messageType := replica.ClassifyMessage(payload)
+		return hashNumber(salt, uint64(shard))%shardDivisor == 0 && hashNumber(^salt, messageType)%typeDivisor == 0
+	}
+}
+
+func injectDroppedMessages(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	isSelected := cluster.drawMessageSelector(target)
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+		return 0, isSelected(from, to, channel, payload)
+	}))
+}
+
+// injectDelayedMessages holds messages until the fault ends, or each for its whole duration. They
+// then reach a later term or a later boot of their destination.
+func injectDelayedMessages(target *machine, duration time.Duration) {
+	cluster := target.cluster
+	isSelected, endTime, isConstant := cluster.drawMessageSelector(target), cluster.getTime()+duration, cluster.random.IntN(2) == 0
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+		switch {
+		case !isSelected(from, to, channel, payload):
+			return 0, false
+		case isConstant:
+			return min(duration, cluster.loadDuration), false
+		}
+		return max(min(endTime, cluster.faultsEnd)-cluster.getTime(), 0), false
+	}))
+}

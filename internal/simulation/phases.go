@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// runFaultPhase injects faults and operator actions for loadDuration. The caller starts the load.
+func (cluster *cluster) runFaultPhase() {
+	cluster.scheduleRepeated(cluster.faultInterval, func() { cluster.injectFault(cluster.drawTarget()) })
+	cluster.scheduleRepeated(cluster.readBurstInterval, func() { cluster.sendReadBurst(cluster.drawKey()) })
+	cluster.scheduleOperatorAction()
+	if cluster.damagesFinalDisks {
+		cluster.world.Schedule(time.Duration(cluster.random.Int64N(int64(cluster.loadDuration))), func() {
+			for _, machine := range cluster.listRunning() {
+				machine.backup = machine.copyDisk()
+			}
+		})
+	}
+	if cluster.hasFaultyMinority {
+		cluster.runWithFaultyMinority()
+	} else {
+		cluster.runFor(cluster.loadDuration)
+	}
+	if cluster.damagesFinalDisks {
+		cluster.damageFinalDisks()
+	}
+	cluster.endFaults()
+}
+
+// scheduleRepeated runs callback at random intervals, until the faults end.
+func (cluster *cluster) scheduleRepeated(meanInterval time.Duration, callback func()) {
+	cluster.world.Schedule(drawInterval(cluster.random, meanInterval), func() {
+		if cluster.isFaultPhase() {
+			callback()
+			cluster.scheduleRepeated(meanInterval, callback)
+		}
+	})
+}
+
+// runExtraRounds repeats the fault phase after each complete recovery. The fault model counts only
+// disks that are not yet repaired, so each round may damage others.
+func (cluster *cluster) runExtraRounds() {
+	for range cluster.extraRoundCount {
+		if !cluster.waitUntil(func() bool { return cluster.findProblem() == nil }, 5*time.Second) {
+			return
+		}
+		for id := range cluster.damaged {
+			// Corruption can stay undetected.
+			if damaged := cluster.findMachine(id); damaged == nil || !damaged.isCorrupt {
+				delete(cluster.damaged, id)
+				cluster.everDamaged[id] = true
+			}
+		}
+		cluster.printEvent("faults start again")
+		cluster.counts["extra rounds of faults"]++
+		cluster.faultsEnd = cluster.getTime() + cluster.loadDuration
+		cluster.scheduleCalls()
+		cluster.runFaultPhase()
+	}
+}
+
+// runWithFaultyMinority gives two nodes one lasting fault each, and requires a purge and a scan of
+// every shard to succeed before those faults end.
+func (cluster *cluster) runWithFaultyMinority() {
+	var faults []Fault
+	var repairs []func()
+	for _, index := range cluster.random.Perm(cluster.machineCount)[:2] {
+		fault := drawElement(cluster.random, FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition)
+		faults = append(faults, fault)
+		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration), func() {
+			if target := cluster.machines[index]; target.node != nil {
+				repairs = append(repairs, injectLastingFault(target, fault))
+			}
+		})
+	}
+	cluster.runFor(cluster.loadDuration)
+	client := cluster.newClient(false, 10*time.Second)
+	cluster.lastingFaults = faults
+	cluster.requireSuccess("a purge with two faulty nodes", func(done func(*pb.Error)) {
+		client.runWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}, cutoffFromClient, done)
+	})
+	cluster.requireSuccess("a scan with two faulty nodes", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
+	cluster.lastingFaults = nil
+	for _, repair := range repairs {
+		repair()
+	}
+}
+
+// injectLastingFault starts a fault that affects only target, until repair is called.
+func injectLastingFault(target *machine, fault Fault) (repair func()) {
+	cluster := target.cluster
+	cluster.printEvent("FAULT %s on node %d, lasting", fault, target.id)
+	switch fault {
+	case FaultPause:
+		target.process.Pause()
+		return target.process.Resume
+	case FaultClockJump:
+		target.setClockOffset(drawDuration(cluster.random, 50*time.Millisecond, time.Hour) * drawElement[time.Duration](cluster.random, -1, 1))
+		return target.resetClock
+	case FaultSlowDisk:
+		target.setSyncDuration(drawDuration(cluster.random, 100*time.Millisecond, 20*time.Second))
+		return func() { target.setSyncDuration(0) }
+	case FaultIsolation, FaultPartition:
+		direction := cluster.random.IntN(3)
+		for _, peer := range cluster.machines {
+			for index, link := range [][2]*machine{{target, peer}, {peer, target}} {
+				if fault == FaultIsolation && index != direction || fault == FaultPartition && cluster.random.IntN(3) == 0 {
+					cluster.printEvent("  blocked %d -> %d", link[0].id, link[1].id)
+					cluster.world.SetBlocked(link[0].id, link[1].id, true)
+				}
+			}
+		}
+		return cluster.world.Heal
+	default:
+		getInjectors()[fault](target, time.Hour)
+		return func() {} // endFaults restarts it.
+	}
+}

@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// profile is one distribution of faults and load. A bug that needs several rare events shows only
+// in a distribution that makes those events frequent, and omits the faults that would mask them.
+type profile struct {
+	name string
+	// weight is the profile's share of the seeds. Costly profiles have less.
+	weight int
+	// configure changes the parameters that drawParameters has drawn.
+	configure func(*parameters, *rand.Rand)
+}
+
+var profiles = []profile{
+	{"mixed", 20, func(*parameters, *rand.Rand) {}},
+	{"dense", 10, configureDenseFaults},
+	{"final-damage", 12, configureFinalDamage},
+	{"rollbacks", 8, configureRollbacks},
+	{"elections", 10, configureElections},
+	{"splits", 10, configureSplits},
+	{"damage", 6, configureDamage},
+	{"io-errors", 6, configureIOErrors},
+	{"clocks", 5, configureClocks},
+	{"commits", 4, configureCommits},
+	{"expiry", 3, configureExpiry},
+	{"founders", 3, configureFounders},
+	{"large", 1, configureLargeValues},
+	{"rounds", 1, configureRounds},
+	{"minority", 1, configureMinority},
+	{"long", 1, configureLongFaults},
+}
+
+// ListProfiles returns the names of the fault distributions.
+func ListProfiles() (names []string) {
+	for _, profile := range profiles {
+		names = append(names, profile.name)
+	}
+	return names
+}
+
+// drawProfile returns the profile called name, or a random one if there is none.
+func drawProfile(random *rand.Rand, name string) profile {
+	var weighted []int
+	for index, profile := range profiles {
+		weighted = append(weighted, slices.Repeat([]int{index}, profile.weight)...)
+	}
+	drawn := drawElement(random, weighted...)
+	if index := slices.Index(ListProfiles(), name); index >= 0 {
+		drawn = index
+	}
+	return profiles[drawn]
+}
+
+// drawIntervals sets a load duration between lowest and highest, with 6 to 40 faults and up to 24 actions in it.
+func (drawn *parameters) drawIntervals(random *rand.Rand, lowest, highest time.Duration) {
+	drawn.loadDuration = drawDuration(random, lowest, highest)
+	drawn.callInterval = drawDuration(random, drawn.loadDuration/120, drawn.loadDuration/25)
+	drawn.faultInterval = drawDuration(random, drawn.loadDuration/40, drawn.loadDuration/6)
+	drawn.actionInterval = drawDuration(random, drawn.loadDuration/24, drawn.loadDuration/4)
+}
+
+func (drawn *parameters) addFaults(faults ...Fault) { drawn.faults = append(drawn.faults, faults...) }
+
+func (drawn *parameters) removeFaults(isRemoved func(Fault) bool) {
+	drawn.faults = slices.DeleteFunc(drawn.faults, isRemoved)
+}
+
+// configureDenseFaults injects many faults of one to four kinds. The other profiles start from it.
+func configureDenseFaults(drawn *parameters, random *rand.Rand) {
+	kinds := append(ListFaults(), FaultDroppedMessages, FaultDroppedMessages, FaultDelayedMessages, FaultDelayedMessages,
+		FaultPartition, FaultIsolation, FaultClusterOutage, FaultStalledTasks)
+	drawn.faults = nil
+	for range 1 + random.IntN(4) {
+		drawn.addFaults(drawElement(random, kinds...))
+	}
+	drawn.machineCount = drawElement(random, 5, 6, 6, 7, 9)
+	drawn.actions = drawElement(random, allActions, []action{actionSplit, actionMove}, []action{actionMove, actionMove, actionTransfer},
+		[]action{actionSplit, actionTransfer})
+	drawn.maxFaultDuration = drawElement(random, 100*time.Millisecond, 700*time.Millisecond, 3*time.Second)
+	drawn.drawIntervals(random, 300*time.Millisecond, 2*time.Second)
+}
+
+// configureFinalDamage damages two disks at the last instant of dense faults, before anything is repaired.
+func configureFinalDamage(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.removeFaults(Fault.damagesDisk)
+	drawn.addFaults(drawElement(random, FaultDelayedMessages, FaultLossyNetwork), drawElement(random, FaultKill, FaultClusterOutage))
+	drawn.damagesFinalDisks = true
+}
+
+// configureRollbacks returns disks to recent copies during elections, while old messages are in flight.
+func configureRollbacks(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.faults = append(drawSubset(random, []Fault{FaultLossyNetwork, FaultMovedDisk, FaultIsolation, FaultDroppedMessages}),
+		FaultClusterOutage, FaultOldDisk, FaultOldDisk, FaultDelayedMessages, FaultDelayedMessages)
+	drawn.machineCount, drawn.actions, drawn.maxFaultDuration = founderCount, nil, 700*time.Millisecond
+	drawn.electionFaultProbability = drawElement(random, 0.02, 0.1)
+}
+
+// configureElections changes leaders often, under reads and with uncommitted entries.
+func configureElections(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.faults = append(drawSubset(random, []Fault{FaultPause, FaultIsolation, FaultPartition, FaultReset, FaultDroppedMessages, FaultPowerLoss}),
+		FaultDelayedMessages)
+	drawn.machineCount, drawn.shardCount, drawn.warmUpDuration = drawElement(random, 5, 5, 6), 1, 300*time.Millisecond
+	drawn.actions = []action{actionTransfer, actionTransfer, actionTransfer, actionMove}
+	drawn.readBurstInterval, drawn.electionFaultProbability = drawn.loadDuration/50, drawElement(random, 0, 0.05)
+}
+
+// configureSplits follows each descriptor change with a fault, while short logs force snapshots.
+func configureSplits(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.faults = append(drawSubset(random, []Fault{FaultStalledTasks, FaultClusterOutage, FaultKill, FaultIsolation, FaultExpiredTimeouts}),
+		FaultDroppedMessages, FaultDroppedMessages)
+	drawn.machineCount, drawn.shardCount, drawn.warmUpDuration = drawElement(random, 6, 7), 1, 300*time.Millisecond
+	drawn.actions, drawn.budgets.LogBytes, drawn.budgets.SegmentBytes = []action{actionSplit, actionMove}, 2<<10, 1<<10
+	drawn.descriptorFaultProbability, drawn.damagesFinalDisks = 0.7, random.IntN(4) == 0
+	if random.IntN(16) == 0 {
+		drawn.keyCount, drawn.maxSplitCount, drawn.actions = 40, 20, []action{actionSplit, actionSplit, actionSplit, actionMove}
+		drawn.historyDuration = max(drawn.historyDuration, 1500*time.Millisecond) // A scan of all shards must end within it.
+	}
+}
+
+func configureDamage(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.addFaults(drawElement(random, slices.DeleteFunc(ListFaults(), func(fault Fault) bool { return !fault.damagesDisk() })...))
+}
+
+func configureIOErrors(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.addFaults(FaultIOError, FaultFailingDisk, drawElement(random, FaultFailingDisk, FaultFullDisk, FaultPowerLoss))
+	drawn.budgets.BlockCacheBytes, drawn.budgets.LogBytes = 1<<10, 2<<10
+}
+
+func configureClocks(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.faults = append(drawn.faults[:1], drawSubset(random, []Fault{FaultClockJump, FaultClockStep, FaultClockStep})...)
+	drawn.shardCount, drawn.clockSkew = 2+random.IntN(2), drawElement(random, 0, 240*time.Millisecond, 450*time.Millisecond)
+	drawn.hasLargeClockErrors = random.IntN(4) == 0
+}
+
+// configureCommits sends wide batches across shards, whose messages are delayed.
+func configureCommits(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.addFaults(FaultDelayedMessages, FaultLossyNetwork)
+	drawn.shardCount, drawn.hasWideWrites = 2+random.IntN(3), true
+}
+
+// configureExpiry makes shards evict the results of clients that still retry.
+func configureExpiry(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.removeFaults(Fault.changesWallClock)
+	drawn.historyDuration, drawn.shardLead, drawn.clockSkew, drawn.responseLoss = 100*time.Millisecond, 0, 0, 0.2
+	drawn.requestLifetime, drawn.hasWideWrites = drawDuration(random, 20*time.Millisecond, time.Second), random.IntN(2) == 0
+}
+
+// configureFounders grows a cluster of one to four founders under faults. It has no redundancy for damaged disks.
+func configureFounders(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.removeFaults(Fault.damagesDisk)
+	drawn.missingFounderCount = 1 + random.IntN(founderCount-1)
+}
+
+// configureLargeValues sends entries and messages above the sizes at which they are split, retained or applied by a task.
+func configureLargeValues(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.largeWriteCount, drawn.budgets.ProposalBytes, drawn.budgets.SnapshotBytesPerSecond = 2, 8<<20, 64<<20
+	drawn.budgets.ScrubPeriod = time.Hour
+}
+
+// configureRounds repeats the faults after each recovery, and so damages more than two disks in turn.
+func configureRounds(drawn *parameters, random *rand.Rand) {
+	configureDamage(drawn, random)
+	drawn.extraRoundCount = 2
+}
+
+// configureMinority gives two nodes one lasting fault each.
+func configureMinority(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.faults, drawn.actions = nil, []action{actionSplit, actionMove, actionMove, actionTransfer}
+	drawn.historyDuration, drawn.shardLead, drawn.warmUpDuration, drawn.hasFaultyMinority = longHistory, 0, time.Second, true
+}
+
+// configureLongFaults makes faults outlast the longest timeout of the protocols, 30 s, without any scaling.
+func configureLongFaults(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.drawIntervals(random, 10*time.Second, 60*time.Second)
+	drawn.maxFaultDuration, drawn.clockRate, drawn.budgets.ScrubPeriod = 4*drawn.loadDuration, 1, time.Hour
+	drawn.historyDuration = max(drawn.historyDuration, 3*time.Second)
+}

@@ -1,0 +1,233 @@
+package simulation
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// logPosition names an entry. A log whose last position is at or above that of a committed entry holds that entry.
+type logPosition struct{ term, index uint64 }
+
+func (position logPosition) isAtOrAbove(other logPosition) bool {
+	return cmp.Or(cmp.Compare(position.term, other.term), cmp.Compare(position.index, other.index)) >= 0
+}
+
+// replicationModel is what all replicas have shown of themselves, after each cycle and each log sync.
+type replicationModel struct {
+	shards []*shardModel
+	// copies are on the disks now, or were on a disk that has been damaged.
+	copies []*durableCopy
+}
+
+// shardModel is the history of one shard.
+type shardModel struct {
+	id identity.ShardID
+	// initialIndex is the applied index with which the shard was created.
+	initialIndex uint64
+	// committedTerms has the term of each committed index, or zero if no inspected log held it.
+	committedTerms []uint64
+	leaders        map[uint64]*replica.Replica // By term.
+	spans          []*spanHistory
+	// removedPositions has what removed replicas had synced. Their acknowledgements may still be in flight.
+	removedPositions map[identity.ReplicaID]logPosition
+	// votingPeriods are in order of time.
+	votingPeriods map[identity.ReplicaID][]votingPeriod
+}
+
+// durableCopy is the checkpoint and the log of one replica, from its opening or last split on.
+type durableCopy struct {
+	shard   *shardModel
+	node    identity.NodeID
+	replica *replica.Replica
+	// state is the latest inspection.
+	state replica.Inspection
+	// synced is the highest position that was durable, and heldIndex the highest such index known to be committed.
+	synced    logPosition
+	heldIndex uint64
+	// unsynced covers the entries that the log rewrites before their first sync ends.
+	unsynced []unsyncedAppend
+	// isRetired is set if the copy no longer exists, and counts only because its disk was damaged.
+	isRetired bool
+}
+
+// unsyncedAppend is the end of a replica's log as of one batch of its node's log.
+type unsyncedAppend struct {
+	sequence uint64
+	last     logPosition
+}
+
+func (model *replicationModel) findShard(id identity.ShardID) *shardModel {
+	for _, shard := range model.shards {
+		if shard.id == id {
+			return shard
+		}
+	}
+	return nil
+}
+
+// observeReplication checks the replicas of a process that has just started, at each of its steps.
+func (cluster *cluster) observeReplication(observed *machine) {
+	store, id := observed.node.Store, observed.id
+	copies := slices.DeleteFunc(slices.Clone(cluster.replication.copies), func(local *durableCopy) bool { return local.node != id || local.isRetired })
+	var replicas []*replica.Replica
+	var inspectedSequence uint64
+	observeStep := func(isCycleEnd bool) {
+		syncedSequence, appendedSequence := store.GetLogSequences()
+		if !isCycleEnd && syncedSequence == inspectedSequence {
+			return
+		}
+		inspectedSequence, replicas = syncedSequence, store.AppendReplicas(replicas[:0])
+		hasLostCopy := false
+		for _, running := range replicas {
+			index := slices.IndexFunc(copies, func(local *durableCopy) bool { return local.shard.id == running.GetShardID() })
+			if index < 0 {
+				index, copies = len(copies), append(copies, cluster.addCopy(running))
+			} else if local := copies[index]; local.replica != running || local.hasSplit() {
+				copies[index], hasLostCopy = cluster.replaceCopy(local, running), true
+			}
+			copies[index].recordSync(syncedSequence)
+			cluster.inspectCopy(observed, copies[index], appendedSequence)
+		}
+		if len(copies) > len(replicas) {
+			copies = slices.DeleteFunc(copies, func(local *durableCopy) bool {
+				if !store.HasShardFiles(local.shard.id) {
+					cluster.retireCopy(local)
+					hasLostCopy = true
+				}
+				return local.isRetired
+			})
+		}
+		if hasLostCopy {
+			cluster.checkCopyCounts()
+		}
+	}
+	observed.process.SetObserver(observeStep)
+	observeStep(true)
+}
+
+func (local *durableCopy) recordSync(syncedSequence uint64) {
+	for ; len(local.unsynced) > 0 && local.unsynced[0].sequence <= syncedSequence; local.unsynced = local.unsynced[1:] {
+		local.raiseSynced(local.unsynced[0].last)
+	}
+}
+
+func (local *durableCopy) raiseSynced(position logPosition) {
+	if position.isAtOrAbove(local.synced) {
+		local.synced = position
+	}
+}
+
+func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy, appendedSequence uint64) {
+	state := local.replica.Inspect()
+	if state == local.state {
+		return
+	}
+	previous := local.state
+	local.state = state
+	local.raiseSynced(logPosition{local.replica.GetLogTerm(state.SyncedIndex), state.SyncedIndex})
+	if last := (logPosition{state.LastTerm, state.LastIndex}); last != (logPosition{previous.LastTerm, previous.LastIndex}) {
+		local.unsynced = append(local.unsynced, unsyncedAppend{appendedSequence, last})
+	}
+	local.heldIndex = max(local.heldIndex, min(state.CommitIndex, state.SyncedIndex))
+	if state.Electorate != previous.Electorate {
+		cluster.checkVoterSets(local)
+	}
+	if state.CommitIndex > previous.CommitIndex {
+		cluster.checkCommitQuorum(local, previous.Electorate)
+		cluster.checkCommittedTerms(local, previous.CommitIndex+1)
+	}
+	if state.Applied != previous.Applied {
+		local.shard.recordApplied(state.Applied)
+	}
+	if state.Term != previous.Term || state.IsVerified != previous.IsVerified {
+		cluster.recordVotingPeriod(local)
+		if previous.Term != 0 {
+			cluster.injectFaultSoon(observed, cluster.electionFaultProbability)
+		}
+	}
+	if state.IsLeader && (!previous.IsLeader || state.Term != previous.Term) {
+		cluster.checkLeader(local)
+		cluster.injectFaultSoon(observed, 0.1)
+	}
+}
+
+// checkLeader checks that a term has one leader, whose log holds what earlier terms have committed.
+func (cluster *cluster) checkLeader(local *durableCopy) {
+	shard, state := local.shard, &local.state
+	if first := shard.leaders[state.Term]; first != nil && first != local.replica {
+		cluster.reportFailure("two leaders: term %d of shard %d is led by node %d, and then by node %d",
+			state.Term, shard.id, first.GetID().GetNode(), local.node)
+	}
+	shard.leaders[state.Term] = local.replica
+	index := uint64(len(shard.committedTerms) - 1)
+	expected, actual := shard.committedTerms[index], local.replica.GetLogTerm(index)
+	if expected != 0 && expected < state.Term && index > state.Applied.AppliedIndex && actual != expected {
+		cluster.reportFailure("incomplete leader: node %d leads shard %d in term %d without the committed entry %d of term %d",
+			local.node, shard.id, state.Term, index, expected)
+	}
+}
+
+// checkCommitQuorum checks, when an index is first committed, that a majority has synced it. The
+// step may also have changed the electorate.
+func (cluster *cluster) checkCommitQuorum(local *durableCopy, previousElectorate *pb.ShardDescriptor) {
+	shard, index := local.shard, local.state.CommitIndex
+	if index < uint64(len(shard.committedTerms)) {
+		return
+	}
+	shard.committedTerms = append(shard.committedTerms, make([]uint64, index+1-uint64(len(shard.committedTerms)))...)
+	committed := logPosition{local.replica.GetLogTerm(index), index}
+	hasSynced := func(id identity.ReplicaID) bool {
+		return slices.ContainsFunc(cluster.replication.copies, func(other *durableCopy) bool {
+			return other.shard == shard && other.replica.GetID() == id && other.synced.isAtOrAbove(committed)
+		}) || shard.removedPositions[id].isAtOrAbove(committed)
+	}
+	cluster.counts["checked: commit quorums"]++
+	if !local.state.Electorate.HasQuorum(hasSynced) && !previousElectorate.HasQuorum(hasSynced) {
+		cluster.reportFailure("early commit: node %d committed entry %d of shard %d in term %d, but no majority of %s has synced it",
+			local.node, index, shard.id, committed.term, describeMembers(local.state.Electorate))
+	}
+}
+
+// checkCommittedTerms checks that the entries from firstIndex to the commit index have one term on all replicas.
+func (cluster *cluster) checkCommittedTerms(local *durableCopy, firstIndex uint64) {
+	for index := firstIndex; index <= local.state.CommitIndex; index++ {
+		expected, actual := &local.shard.committedTerms[index], local.replica.GetLogTerm(index)
+		if *expected == 0 {
+			*expected = actual
+		} else if actual != 0 && actual != *expected {
+			cluster.reportFailure("two committed entries: node %d committed entry %d of shard %d with term %d, expected %d",
+				local.node, index, local.shard.id, actual, *expected)
+		}
+	}
+}
+
+// listVoterSets returns the sorted voters after and before the move in progress. They are equal without one.
+func listVoterSets(descriptor *pb.ShardDescriptor) (incoming, outgoing []uint64) {
+	for _, member := range descriptor.Replicas {
+		if member.IsVoter() && member.Role != pb.ReplicaRole_REPLICA_ROLE_OUTGOING {
+			incoming = append(incoming, member.Id)
+		}
+		if member.IsVoter() && member.Role != pb.ReplicaRole_REPLICA_ROLE_INCOMING {
+			outgoing = append(outgoing, member.Id)
+		}
+	}
+	slices.Sort(incoming)
+	slices.Sort(outgoing)
+	return incoming, outgoing
+}
+
+func (cluster *cluster) checkVoterSets(local *durableCopy) {
+	expectedIncoming, expectedOutgoing := listVoterSets(local.state.Electorate)
+	incoming, outgoing := local.replica.ListVoterSets()
+	if len(outgoing) == 0 {
+		outgoing = incoming
+	}
+	if !slices.Equal(incoming, expectedIncoming) || !slices.Equal(outgoing, expectedOutgoing) {
+		cluster.reportFailure("wrong voters: node %d counts %x and %x in shard %d, expected %x and %x",
+			local.node, incoming, outgoing, local.shard.id, expectedIncoming, expectedOutgoing)
+	}
+}

@@ -1,0 +1,22 @@
+package store
+
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// The simulation's invariants read the store through this file. Production calls none of it.
+
+// AppendReplicas appends the running replicas to replicas.
+func (store *Store) AppendReplicas(replicas []*replica.Replica) []*replica.Replica {
+	for local := range store.listReplicas() {
+		replicas = append(replicas, local.replica)
+	}
+	return replicas
+}
+
+// HasShardFiles reports whether the node holds shard id, even if its replica is stopped.
+func (store *Store) HasShardFiles(id identity.ShardID) bool { return store.shardsByID[id] != nil }
+
+// GetLogSequences returns the numbers of the last durable log batch and of the last appended one.
+func (store *Store) GetLogSequences() (synced, appended uint64) { return store.log.GetSequences() }
