@@ -240,6 +240,14 @@ func runFullDisk(harness *Harness) {
 		harness.ReportFailure("a read from a full disk returned %d bytes and the error %v", len(result.Row.Value), err)
 	}
 
+	harness.WaitUntil("status names the refused puts", recoveryTimeout, func() error {
+		_ = putFiller() // It takes the space that the log has released since.
+		if output, err := harness.RunCommand("", "status"); !strings.HasPrefix(output, "DEGRADED") || !strings.Contains(output, "is full") {
+			return errors.Join(fmt.Errorf("status prints %q", output), err)
+		}
+		return nil
+	})
+
 	harness.PrintProgress("purging the filler")
 	_, err := harness.Client.DeleteRange(harness.Context, client.NewPrefixSpan(prefix))
 	harness.RequireNoError(err, "purge on a full disk")

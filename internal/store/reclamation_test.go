@@ -2,13 +2,15 @@ package store
 
 import (
 	"fmt"
-	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 )
 
 // startClusterWithHistory returns a cluster whose erasure schedule, like the default one, frees nothing for hours.
@@ -86,12 +88,17 @@ var deletions = map[string]struct {
 }
 
 func TestIdleShardFreesSpaceWithinAMinuteAfterTheHistory(t *testing.T) {
-	// The regular steps of the GC threshold are 75 s apart.
 	const history, rowCount = 10 * time.Minute, 400
 	for name, deletion := range deletions {
 		t.Run(name, func(t *testing.T) {
 			cluster := startClusterWithHistory(t, history)
 			cluster.putTenantRows(rowCount)
+			// The regular steps of the GC threshold are 75 s apart, so the history will end just after one.
+			cluster.world.RunFor(history)
+			leader := cluster.waitForLeader().store.shardsByID[testShardID].replica
+			threshold := leader.GetState().GCThreshold
+			cluster.waitUntil("a regular step", history, func() bool { return leader.GetState().GCThreshold > threshold })
+			cluster.world.RunFor(5 * time.Second)
 			readTimestamp := cluster.put("last", "value")
 			cluster.deleteTenants(deletion.tenantCount, rowCount, deletion.usesPointDeletes)
 			cluster.world.RunFor(history - time.Second)
@@ -125,26 +132,36 @@ func TestShorterHistoryFreesAFullDiskAtOnce(t *testing.T) {
 	}
 }
 
-// The disk has no room for a flush until the flush may omit the purged rows.
+func TestFullDiskReleasesTheLogOfPurgedRows(t *testing.T) {
+	cluster := startClusterWithHistory(t, 20*time.Second)
+	cluster.deleteTenants(4, cluster.putTenantRows(32), false)
+	require.Less(t, cluster.getMaxFileBytes(".table"), 8<<10)
+	usedBytes := cluster.getMaxFileBytes("")
+	for _, node := range cluster.nodes {
+		node.fileSystem.SetCapacity(int64(usedBytes) * 5 / 4)
+	}
+	cluster.world.RunFor(10 * time.Second)
+	require.Contains(t, cluster.getPutRefusal(), "is full")
+	cluster.world.RunFor(13 * time.Second)
+	require.Empty(t, cluster.getPutRefusal())
+}
+
 func TestCheckpointThatFindsTheDiskFullAdoptsALaterGCThreshold(t *testing.T) {
 	cluster := startClusterWithHistory(t, 20*time.Second)
 	node := cluster.listFollowers()[0]
 	rowCount := cluster.putTenantRows(200)
-	for node.store.engine.GetBufferBytes() < 256<<10 {
-		cluster.putTenantRows(4)
-	}
-	usedBytes := 0
-	for _, name := range node.fileSystem.ListFiles() {
-		usedBytes += len(node.fileSystem.ReadFile(name))
-	}
-	// Tables may use the space above a sixteenth of this disk.
-	node.fileSystem.SetCapacity(int64(usedBytes+16<<10) * 16 / 15)
+	node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationWrite && strings.HasSuffix(path, ".table") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	cluster.putTenantRows(4)
 	replica := node.store.shardsByID[testShardID].replica
 	node.process.Post(replica.RequestCheckpoint)
 	cluster.world.RunFor(2 * time.Second)
 	require.True(t, replica.IsCheckpointing())
 
 	cluster.deleteTenants(4, rowCount, false)
-	cluster.world.RunFor(25 * time.Second)
-	require.False(t, slices.ContainsFunc(cluster.nodes, func(node *testNode) bool { return node.store.maintenance.isDiskFull }))
+	cluster.waitUntil("a checkpoint without the purged rows", time.Minute, func() bool { return !replica.IsCheckpointing() })
 }
