@@ -1,0 +1,33 @@
+# Formation with emptied or crashed founders
+
+## Emptied founders
+
+A cluster was founded by two nodes and grown to five. Both founders lost their disks, which is within the fault model. They
+found each other empty at the `--join` addresses, founded a second cluster, and answered that acknowledged rows were absent.
+
+The empty nodes hold no evidence: their state equals that of a first start.
+
+| Option | Result |
+|---|---|
+| An explicit `init` command | The only option that is safe under every partition. It breaks every documented way to start a cluster. |
+| A `--new-cluster` flag | It stays in the configuration file, so it is still set after the disks are lost. |
+| Require three or more founders | Safe for two lost disks, but ends clusters of one node. |
+| The witness file on tmpfs | It is gone after a reboot or on a new machine. |
+| Let the remaining members tell the empty nodes | Chosen. |
+
+Peers already redial a lost node within 200 ms, so an empty node reads their hellos. The first guess was that this suffices. It
+does not once the founders' replicas have moved, because nobody dials them then. The directory's leader therefore also probes its
+`--join` addresses every 500 ms. A new node listens for 1.5 s, so the first start of a local cluster now takes about 1.6 s.
+
+A contacted node joins the caller only if both have the same `--join`. Otherwise it waits: an unrelated new cluster that reuses
+an address must not become part of the old one.
+
+What remains: if every `--join` node is emptied, and no other member reaches any of them in those 1.5 s, they found a new cluster.
+With three or more addresses that takes more lost disks than the fault model allows. `Options.ClusterID` protects a client even then.
+
+## Crashed founders
+
+A waiting node kept its token in memory, so that a copy of its directory could not claim its identity. Three founders that crashed
+after the first had stored the founding record returned with new tokens, and left no quorum. Storing the token at the start would
+give every clone of a waiting machine the same identity. The first founder now asks each founder to store its token, in a second
+round of probes, just before it writes the record.
