@@ -5,5 +5,17 @@ func (group *Group) GetSyncedIndex() uint64 {
 	return group.baseIndex + uint64(group.countEntriesBefore(group.log.syncedEnd))
 }
 
-// GetSequences returns the numbers of the last durable batch and of the last appended one.
-func (log *Log) GetSequences() (synced, appended uint64) { return log.syncedSequence, log.lastSequence }
+// GetLastSequence returns the number of the batch whose sync makes every entry durable, or zero if they are.
+func (group *Group) GetLastSequence() uint64 {
+	if group.GetSyncedIndex() < group.getLastIndex() {
+		for _, batch := range group.log.batches {
+			if group.countEntriesBefore(position{batch.segment.header.Number, batch.getEnd()}) == len(group.slots) {
+				return batch.header.sequence
+			}
+		}
+	}
+	return 0
+}
+
+// GetSyncedSequence returns the number of the last durable batch.
+func (log *Log) GetSyncedSequence() uint64 { return log.syncedSequence }

@@ -76,7 +76,7 @@ func (cluster *cluster) observeReplication(observed *machine) {
 	var replicas []*replica.Replica
 	var inspectedSequence uint64
 	observeStep := func(isCycleEnd bool) {
-		syncedSequence, appendedSequence := store.GetLogSequences()
+		syncedSequence := store.GetSyncedSequence()
 		if !isCycleEnd && syncedSequence == inspectedSequence {
 			return
 		}
@@ -90,7 +90,7 @@ func (cluster *cluster) observeReplication(observed *machine) {
 				copies[index], hasLostCopy = cluster.replaceCopy(local, running), true
 			}
 			copies[index].recordSync(syncedSequence)
-			cluster.inspectCopy(observed, copies[index], appendedSequence)
+			cluster.inspectCopy(observed, copies[index])
 		}
 		if len(copies) > len(replicas) {
 			copies = slices.DeleteFunc(copies, func(local *durableCopy) bool {
@@ -121,7 +121,7 @@ func (local *durableCopy) raiseSynced(position logPosition) {
 	}
 }
 
-func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy, appendedSequence uint64) {
+func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy) {
 	state := local.replica.Inspect()
 	if state == local.state {
 		return
@@ -130,7 +130,7 @@ func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy, appen
 	local.state = state
 	local.raiseSynced(logPosition{local.replica.GetLogTerm(state.SyncedIndex), state.SyncedIndex})
 	if last := (logPosition{state.LastTerm, state.LastIndex}); last != (logPosition{previous.LastTerm, previous.LastIndex}) {
-		local.unsynced = append(local.unsynced, unsyncedAppend{appendedSequence, last})
+		local.unsynced = append(local.unsynced, unsyncedAppend{local.replica.GetLogGroup().GetLastSequence(), last})
 	}
 	local.heldIndex = max(local.heldIndex, min(state.CommitIndex, state.SyncedIndex))
 	if state.Electorate != previous.Electorate {

@@ -18,5 +18,5 @@ func (store *Store) AppendReplicas(replicas []*replica.Replica) []*replica.Repli
 // HasShardFiles reports whether the node holds shard id, even if its replica is stopped.
 func (store *Store) HasShardFiles(id identity.ShardID) bool { return store.shardsByID[id] != nil }
 
-// GetLogSequences returns the numbers of the last durable log batch and of the last appended one.
-func (store *Store) GetLogSequences() (synced, appended uint64) { return store.log.GetSequences() }
+// GetSyncedSequence returns the number of the last durable log batch.
+func (store *Store) GetSyncedSequence() uint64 { return store.log.GetSyncedSequence() }
