@@ -64,7 +64,16 @@ func (batch *Batch) RequireNotPurged(key []byte, version, committedAfter Timesta
 
 // SetPurgeName names the range deletes. A later write with the same name returns the first result
 // for as long as its receipt is kept.
-func (batch *Batch) SetPurgeName(name string) { batch.getPurge().Name = name }
+func (batch *Batch) SetPurgeName(name string) {
+	if name == "" {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "name is empty; omit SetPurgeName for a purge without one")
+	}
+	batch.getPurge().Name = name
+}
+
+// DescribeCutoff says how the cutoff of a named batch was chosen, such as "older than 90 days". A later
+// write with the same name, but another description and cutoff, is refused.
+func (batch *Batch) DescribeCutoff(description string) { batch.getPurge().CutoffArgument = description }
 
 // AllowLargePurge permits range deletes above the cluster's size and shard count limits.
 func (batch *Batch) AllowLargePurge() { batch.getPurge().AllowLarge = true }

@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -17,6 +20,8 @@ type WriteResult struct {
 	Cutoff Timestamp
 	// PurgeID identifies the receipt of the batch's range deletes, if it has any.
 	PurgeID string
+	// AlreadyRun is set if this is the result of an earlier write with the same purge name.
+	AlreadyRun bool
 }
 
 // Put stores value under key.
@@ -61,6 +66,11 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
+	if write.Purge.GetName() != "" && batch.cutoff == 0 {
+		write.Purge = proto.CloneOf(write.Purge)
+		write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
+	}
+	requiresClaim := write.Purge.GetRequiresClaim()
 	write.HomePosition = write.FindHomePosition()
 	call, err := client.newCall(ctx, &pb.Request{Write: &write}, keyspan.Span{Start: write.GetHomeKey()})
 	if err != nil {
@@ -74,14 +84,19 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 			return
 		}
 		result := response.Write
-		done(WriteResult{CommitTimestamp: Timestamp(result.CommitTimestamp), Cutoff: Timestamp(result.Cutoff), PurgeID: strings.Clone(result.PurgeId)}, nil)
+		done(WriteResult{
+			CommitTimestamp: Timestamp(result.CommitTimestamp), Cutoff: Timestamp(result.Cutoff),
+			PurgeID: strings.Clone(result.PurgeId), AlreadyRun: result.AlreadyRun,
+		}, nil)
 	}
 	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
 		call.dispatch()
 		return
 	}
 	client.requestTimestamp(ctx, batch.rangeDeletes, func(cutoff Timestamp, err error) {
-		if err != nil {
+		// A rerun of a named write needs no cutoff, because it has that of the first run.
+		failure, isFailure := errors.AsType[*Error](err)
+		if err != nil && (!requiresClaim || !isFailure || failure.Code != pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT) {
 			call.finish(nil, err)
 			return
 		}

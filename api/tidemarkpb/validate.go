@@ -2,6 +2,7 @@ package tidemarkpb
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,6 +21,9 @@ const (
 	// MaxMessageBytes exceeds the encoded size of every valid request.
 	MaxMessageBytes = MaxBatchBytes + 1<<20
 )
+
+// DefaultCutoffArgument is the cutoff_argument of a named write with the default cutoff.
+const DefaultCutoffArgument = "default"
 
 // The size of a scan page.
 const (
@@ -58,7 +62,7 @@ func (request *Request) Validate() *Error {
 		return newInvalidError("direct is set, but get_timestamp needs several replicas")
 	case request.Write != nil && request.Write.Id == nil:
 		return newInvalidError("id is unset, but a direct write needs one")
-	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0:
+	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "":
 		return newInvalidError("cutoff is 0, but a direct range delete needs one")
 	}
 	return nil
@@ -203,7 +207,7 @@ func findDuplicateKey(mutations []*Mutation) []byte {
 }
 
 func (request *WriteRequest) validateRangeDeletes() *Error {
-	name := request.Purge.GetName()
+	name, argument := request.Purge.GetName(), request.Purge.GetCutoffArgument()
 	switch {
 	case len(request.RangeDeletes) == 0 && request.Cutoff != 0:
 		return newInvalidError("cutoff is %d, but the write has no range_deletes", request.Cutoff)
@@ -211,6 +215,11 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
 	case len(request.RangeDeletes) == 0 && name != "":
 		return newInvalidError("purge.name is %q, but the write has no range_deletes", name)
+	case len(argument) > MaxPurgeNameBytes:
+		return newInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
+	}
+	if failure := cmp.Or(ValidateText("purge.name", name), ValidateText("purge.cutoff_argument", argument)); failure != nil {
+		return failure
 	}
 	if failure := validateSpans("range_deletes", request.RangeDeletes); failure != nil {
 		return failure

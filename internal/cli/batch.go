@@ -16,7 +16,7 @@ func init() { registerCommand(groupData, newBatchCommand) }
 
 func newBatchCommand(app *app) *cobra.Command {
 	var cutoff timestampFlag
-	var purgeName string
+	var purgeName purgeNameFlag
 	var allowsLarge bool
 	command := &cobra.Command{
 		Use:   "batch FILE",
@@ -43,7 +43,8 @@ The batch's puts survive its own range deletes.`,
 				batch.SetCutoff(client.Timestamp(cutoff))
 			}
 			if purgeName != "" {
-				batch.SetPurgeName(purgeName)
+				batch.SetPurgeName(string(purgeName))
+				batch.DescribeCutoff(describeCutoff(cutoff, 0))
 			}
 			if allowsLarge {
 				batch.AllowLargePurge()
@@ -52,7 +53,7 @@ The batch's puts survive its own range deletes.`,
 		},
 	}
 	command.Flags().Var(&cutoff, "cutoff", "range deletes remove the versions at or below this timestamp (default: now)")
-	command.Flags().StringVar(&purgeName, "name", "", "name the range deletes, so that a repeated batch has no effect")
+	command.Flags().Var(&purgeName, "name", "name the range deletes, so that a repeated batch has no effect")
 	command.Flags().BoolVar(&allowsLarge, "allow-large", false, "permit range deletes above the cluster's purge limits")
 	return command
 }

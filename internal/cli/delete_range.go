@@ -2,9 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,8 +22,36 @@ type deleteRangeFlags struct {
 	spans                              spanFlags
 	cutoff                             timestampFlag
 	writtenBefore                      durationFlag
-	name                               string
+	name                               purgeNameFlag
 	isDryRun, isConfirmed, allowsLarge bool
+}
+
+// purgeNameFlag is empty only if the flag is absent.
+type purgeNameFlag string
+
+func (name *purgeNameFlag) String() string { return string(*name) }
+func (*purgeNameFlag) Type() string        { return "string" }
+
+func (name *purgeNameFlag) Set(text string) error {
+	if text == "" {
+		return errors.New("--name is empty")
+	}
+	if failure := pb.ValidateText("--name", text); failure != nil {
+		return errors.New(failure.Message)
+	}
+	*name = purgeNameFlag(text)
+	return nil
+}
+
+// describeCutoff returns the arguments that a rerun of a named purge must repeat. Zero means an absent flag.
+func describeCutoff(cutoff timestampFlag, writtenBefore durationFlag) string {
+	switch {
+	case cutoff != 0:
+		return fmt.Sprintf("--cutoff %d", uint64(cutoff))
+	case writtenBefore != 0:
+		return fmt.Sprintf("--written-before %s", time.Duration(writtenBefore))
+	}
+	return pb.DefaultCutoffArgument
 }
 
 func newDeleteRangeCommand(app *app) *cobra.Command {
@@ -39,9 +67,6 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 			if command.Flags().Changed("written-before") && (flags.cutoff != 0 || flags.writtenBefore == 0) {
 				return newInputError("--written-before needs a positive duration, and cannot be combined with --cutoff")
 			}
-			if command.Flags().Changed("name") && flags.name == "" {
-				return newInputError("--name is empty")
-			}
 			return app.deleteRange(command.Context(), &flags)
 		},
 	}
@@ -49,7 +74,7 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 	set := command.Flags()
 	set.Var(&flags.cutoff, "cutoff", "remove the versions at or below this timestamp (default: now)")
 	set.Var(&flags.writtenBefore, "written-before", "remove the rows last written at least this long ago, such as 90d")
-	set.StringVar(&flags.name, "name", "", "name the purge, so that running it again has no effect")
+	set.Var(&flags.name, "name", "name the purge, so that running it again has no effect")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "show what would be removed, and change nothing")
 	set.BoolVar(&flags.isConfirmed, "yes", false, "do not ask for confirmation")
 	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge above the cluster's size and shard count limits")
@@ -77,7 +102,9 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	} else if cutoff == 0 {
 		cutoff, err = cluster.GetTimestamp(ctx, clientSpans...)
 	}
-	if err != nil {
+	// A rerun of a named purge has the cutoff of its first run.
+	failure, isFailure := errors.AsType[*client.Error](err)
+	if err != nil && (flags.name == "" || !isFailure || failure.Code != pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT) {
 		return err
 	}
 	if flags.isDryRun || !flags.isConfirmed {
@@ -85,6 +112,7 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		if err != nil {
 			return err
 		}
+		cutoff = preview.Cutoff
 		if flags.isDryRun {
 			return app.printResult(preview, preview.print)
 		}
@@ -97,14 +125,40 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 			}
 		}
 	}
+	if flags.name != "" && (cutoff == 0 || !flags.isConfirmed) {
+		checked, err := app.checkPurge(ctx, spans, cutoff, flags, true)
+		if err != nil {
+			return err
+		}
+		if cutoff != 0 && checked.IsInterrupted && client.Timestamp(checked.Cutoff) != cutoff {
+			return newInputError("another run has claimed --name %q since the preview; run the command again", flags.name)
+		}
+		cutoff = client.Timestamp(checked.Cutoff)
+	}
 	batch.SetCutoff(cutoff)
 	if flags.name != "" {
-		batch.SetPurgeName(flags.name)
+		batch.SetPurgeName(string(flags.name))
+		batch.DescribeCutoff(describeCutoff(flags.cutoff, flags.writtenBefore))
 	}
 	if flags.allowsLarge {
 		batch.AllowLargePurge()
 	}
-	return app.writeBatch(ctx, &batch)
+	return app.writeBatch(ctx, &batch, clientSpans...)
+}
+
+// emptySpansNote follows a purge of spans without rows, which may be the wrong ones.
+const emptySpansNote = `the spans held no row, at any age; check the keys (--tuple 51 and --tuple '"51"' differ)`
+
+// wereSpansEmpty reports whether spans held no row at timestamp. It is false if they cannot be read.
+func (app *app) wereSpansEmpty(ctx context.Context, cluster *client.Client, spans []client.Span, timestamp client.Timestamp) bool {
+	ctx, cancel := app.newRequestContext(ctx)
+	defer cancel()
+	for _, span := range spans {
+		for range cluster.Scan(ctx, span, client.ScanOptions{Timestamp: timestamp, Limit: 1}).All() {
+			return false
+		}
+	}
+	return len(spans) > 0
 }
 
 // getAgeCutoff returns the timestamp that is age old. Of this machine's clock and a node's it takes
@@ -131,6 +185,9 @@ type purgePreview struct {
 	Refusal string `json:"refusal,omitempty"`
 	// EarlierPurgeID is set if a purge with the same name has run, so that nothing would be removed.
 	EarlierPurgeID string `json:"earlier_purge_id,omitempty"`
+	// IsInterrupted is set if Cutoff is that of an unfinished run with the same name.
+	IsInterrupted bool `json:"is_interrupted,omitempty"`
+	HadNoRows     bool `json:"had_no_rows,omitempty"`
 }
 
 func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
@@ -138,9 +195,10 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 	for _, span := range spans {
 		preview.Spans = append(preview.Spans, app.formatSpan(span))
 	}
-	if err := app.checkPurge(ctx, preview, spans, flags); err != nil || preview.EarlierPurgeID != "" {
+	if err := app.checkNameAndLimits(ctx, preview, spans, flags); err != nil || preview.EarlierPurgeID != "" {
 		return preview, err
 	}
+	preview.HadNoRows = true
 	var lastKey []byte
 	printTime := time.Now()
 	for _, span := range keyspan.Merge(spans) {
@@ -152,7 +210,7 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 				printTime = time.Now()
 				app.printProgress("Counted %s so far.", formatCount(preview.RowCount, "row"))
 			}
-			if !tombstone.CoversVersion(cutoff, row.Timestamp) {
+			if preview.HadNoRows = false; !tombstone.CoversVersion(preview.Cutoff, row.Timestamp) {
 				continue
 			}
 			if preview.RowCount == 0 {
@@ -169,30 +227,38 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 	return preview, nil
 }
 
-// checkPurge asks the cluster about the purge's name and limits, before its rows are counted.
-func (app *app) checkPurge(ctx context.Context, preview *purgePreview, spans []keyspan.Span, flags *deleteRangeFlags) error {
+// checkPurge asks the cluster what the purge would do. A zero cutoff stands for that of an earlier run.
+func (app *app) checkPurge(ctx context.Context, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags, allowsLarge bool,
+) (*pb.CheckPurgeResponse, error) {
 	purges, err := app.connectPurges()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	request := &pb.CheckPurgeRequest{Cutoff: uint64(preview.Cutoff)}
+	request := &pb.CheckPurgeRequest{Cutoff: uint64(cutoff), Purge: &pb.PurgeOptions{
+		Name: string(flags.name), CutoffArgument: describeCutoff(flags.cutoff, flags.writtenBefore),
+		AllowLarge: allowsLarge, RequiresClaim: cutoff == 0,
+	}}
 	for _, span := range keyspan.Merge(spans) {
 		request.Spans = append(request.Spans, pb.NewSpan(span))
 	}
+	return callFleet(ctx, app, purges.CheckPurge, request)
+}
+
+// checkNameAndLimits completes preview with what the cluster says, before the rows are counted.
+func (app *app) checkNameAndLimits(ctx context.Context, preview *purgePreview, spans []keyspan.Span, flags *deleteRangeFlags) error {
 	if flags.name != "" {
-		// A failed lookup only makes the preview too large; the write checks the name itself.
-		if earlier, err := callFleet(ctx, app, purges.GetPurge, &pb.GetPurgeRequest{Name: flags.name}); err == nil {
-			if !slices.EqualFunc(earlier.Spans, request.Spans, func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }) {
-				return newInputError("--name %q already belongs to the purge %s, which has other spans", flags.name, earlier.Id)
-			}
-			preview.EarlierPurgeID, preview.Cutoff = earlier.Id, client.Timestamp(earlier.Cutoff)
-			return nil
+		checked, err := app.checkPurge(ctx, spans, preview.Cutoff, flags, true)
+		if err != nil {
+			return err
 		}
+		preview.Cutoff, preview.EarlierPurgeID = client.Timestamp(checked.Cutoff), checked.EarlierPurgeId
+		preview.IsInterrupted = checked.IsInterrupted
 	}
 	if flags.allowsLarge {
 		return nil
 	}
-	if _, err = callFleet(ctx, app, purges.CheckPurge, request); err != nil && flags.isDryRun && getExitCode(err) == exitInvalidInput {
+	_, err := app.checkPurge(ctx, spans, preview.Cutoff, flags, false)
+	if err != nil && flags.isDryRun && getExitCode(err) == exitInvalidInput {
 		preview.Refusal = err.Error()
 		return nil
 	}
@@ -211,6 +277,12 @@ func (preview *purgePreview) print(writer io.Writer) {
 	}
 	if preview.EarlierPurgeID != "" {
 		printRow(writer, "Already run:", "as purge "+preview.EarlierPurgeID)
+	}
+	if preview.IsInterrupted {
+		printRow(writer, "Interrupted:", "an earlier run with this name did not finish, and its cutoff applies")
+	}
+	if preview.HadNoRows {
+		printRow(writer, "Note:", emptySpansNote)
 	}
 	if preview.Refusal != "" {
 		printRow(writer, "Refused:", preview.Refusal)

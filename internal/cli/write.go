@@ -115,8 +115,8 @@ func newDeleteCommand(app *app) *cobra.Command {
 	return command
 }
 
-// writeBatch commits batch and prints the result.
-func (app *app) writeBatch(ctx context.Context, batch *client.Batch) error {
+// writeBatch commits batch and prints the result, which says so if purgedSpans held no row.
+func (app *app) writeBatch(ctx context.Context, batch *client.Batch, purgedSpans ...client.Span) error {
 	cluster, err := app.dialClient(ctx)
 	if err != nil {
 		return err
@@ -135,12 +135,23 @@ func (app *app) writeBatch(ctx context.Context, batch *client.Batch) error {
 		CommitTimestamp client.Timestamp `json:"commit_timestamp,string"`
 		Cutoff          client.Timestamp `json:"cutoff,string,omitempty"`
 		PurgeID         string           `json:"purge_id,omitempty"`
-	}{result.CommitTimestamp, result.Cutoff, result.PurgeID}
+		AlreadyRun      bool             `json:"already_run,omitempty"`
+		HadNoRows       bool             `json:"had_no_rows,omitempty"`
+	}{
+		result.CommitTimestamp, result.Cutoff, result.PurgeID, result.AlreadyRun,
+		!result.AlreadyRun && app.wereSpansEmpty(ctx, cluster, purgedSpans, result.CommitTimestamp-1),
+	}
 	return app.printResult(record, func(writer io.Writer) {
 		printRow(writer, "Committed at:", formatTimestamp(result.CommitTimestamp))
 		if result.Cutoff != 0 {
 			printRow(writer, "Cutoff:", formatTimestamp(result.Cutoff))
 			printRow(writer, "Purge ID:", result.PurgeID)
+		}
+		if record.AlreadyRun {
+			printRow(writer, "Already run:", "this is the result of an earlier run with the same name; nothing was changed")
+		}
+		if record.HadNoRows {
+			printRow(writer, "Note:", emptySpansNote)
 		}
 	})
 }

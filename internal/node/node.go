@@ -113,7 +113,7 @@ func Start(config Config) (*Node, error) {
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, Clock: config.Clock, Endpoint: node.Endpoint, Store: node.Store,
-		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Logger: config.Logger,
+		Coordinator: node.Coordinator, Directory: node.Directory, Routes: node.Routes, Random: config.Random, Logger: config.Logger,
 	})
 	return node, nil
 }
@@ -141,7 +141,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 	if len(request.Write.GetRangeDeletes()) > 0 {
-		node.Purges.ServeWithinLimits(request, respond, node.serveRequest)
+		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {
 		node.serveRequest(request, respond)
 	}

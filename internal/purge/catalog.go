@@ -29,11 +29,11 @@ const (
 // ServeFunc runs one request and waits for it. A failed request returns its *pb.Error.
 type ServeFunc func(context.Context, *pb.Request) (*pb.Response, error)
 
-// Catalog reads receipts and runs named purges. It blocks, and is safe for concurrent use.
+// Catalog reads receipts. It blocks, and is safe for concurrent use.
 // The purges that it returns lack what Progress.DescribeErasure adds.
 type Catalog struct {
-	// ServeDirectory serves the directory shard's key space, and ServeData that of the data shards.
-	ServeDirectory, ServeData ServeFunc
+	// ServeDirectory serves the directory shard's key space.
+	ServeDirectory ServeFunc
 }
 
 func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error) {

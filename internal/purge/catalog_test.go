@@ -24,6 +24,7 @@ import (
 // testCluster serves the directory and one data shard from real state machines, without replication.
 type testCluster struct {
 	Catalog
+	serveData       ServeFunc
 	t               *testing.T
 	mutex           sync.Mutex
 	directory, data *shard.Machine
@@ -38,7 +39,8 @@ func newTestCluster(t *testing.T) *testCluster {
 	machines, err := shard.Create(engine, 1, []*pb.ShardDescriptor{{Id: 1, Replicas: replicas}, {Id: 2, Replicas: replicas}})
 	require.NoError(t, err)
 	cluster := &testCluster{t: t, directory: machines[0], data: machines[1], now: hlc.MinValidTimestamp}
-	cluster.Catalog = Catalog{ServeDirectory: cluster.makeServeFunc(cluster.directory), ServeData: cluster.makeServeFunc(cluster.data)}
+	cluster.Catalog = Catalog{ServeDirectory: cluster.makeServeFunc(cluster.directory)}
+	cluster.serveData = cluster.makeServeFunc(cluster.data)
 	return cluster
 }
 
@@ -127,7 +129,7 @@ func TestListMatchesALinearSearch(t *testing.T) {
 		for range 1 + random.IntN(2) {
 			write.RangeDeletes = append(write.RangeDeletes, pb.NewSpan(drawSpan(random)))
 		}
-		cluster.requireWrite(cluster.ServeData, write)
+		cluster.requireWrite(cluster.serveData, write)
 	}
 	receipts := cluster.data.GetState().Receipts
 	cluster.publishReceipts()
@@ -152,7 +154,7 @@ func TestReceiptAboveTheValueLimitIsStoredInParts(t *testing.T) {
 	for index := range 5000 {
 		write.RangeDeletes = append(write.RangeDeletes, pb.NewSpan(keyspan.FromKey(fmt.Appendf(nil, "%05d%0500d", index, 0))))
 	}
-	purgeID := cluster.requireWrite(cluster.ServeData, write).PurgeId
+	purgeID := cluster.requireWrite(cluster.serveData, write).PurgeId
 	rows := makeReceiptRows(cluster.data.GetState().Receipts[0])
 	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: rows[:4]})
 	require.Empty(t, cluster.listAll(&pb.ListPurgesRequest{Limit: 10}), "an incomplete receipt is not listed")
@@ -167,10 +169,15 @@ func TestReceiptAboveTheValueLimitIsStoredInParts(t *testing.T) {
 
 func TestExpirationRemovesOnlyOlderRowsAndNeverMovesBack(t *testing.T) {
 	cluster := newTestCluster(t)
-	cluster.requireNamed(makeNamedWrite("old", "a"))
+	runNamed := func(name string) *pb.WriteResponse {
+		return cluster.requireWrite(cluster.serveData, &pb.WriteRequest{
+			RangeDeletes: []*pb.Span{pb.NewSpan(makePrefixSpan(name))}, Cutoff: uint64(cluster.now), Purge: &pb.PurgeOptions{Name: name},
+		})
+	}
+	runNamed("old")
 	cluster.publishReceipts()
 	watermark := cluster.now
-	expected := cluster.requireNamed(makeNamedWrite("new", "b"))
+	expected := runNamed("new")
 	cluster.publishReceipts()
 	cluster.requireWrite(cluster.ServeDirectory, makeExpiration(watermark, nil))
 	_, err := cluster.ServeDirectory(t.Context(), &pb.Request{Write: makeExpiration(watermark-1, nil)})
@@ -181,5 +188,7 @@ func TestExpirationRemovesOnlyOlderRowsAndNeverMovesBack(t *testing.T) {
 	require.Len(t, page.Purges, 1)
 	require.Equal(t, expected.PurgeId, page.Purges[0].Id)
 	require.EqualValues(t, watermark, page.ExpiredThrough)
-	require.Greater(t, cluster.requireNamed(makeNamedWrite("old", "c")).CommitTimestamp, expected.CommitTimestamp, "an expired name is free")
+	expired, err := cluster.FindByName(t.Context(), "old")
+	require.NoError(t, err)
+	require.Nil(t, expired, "an expired name is free")
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/store"
 )
 
 const (
@@ -32,43 +31,6 @@ var measureMethod = rpc.NewMethod[purgepb.MeasureRequest, purgepb.MeasureRespons
 type shardPart struct {
 	route *pb.Route
 	spans []*pb.Span
-}
-
-// ServeWithinLimits passes a write that has range deletes to serve, unless it exceeds the limits.
-// It uses only cached settings and routes, so it works while the directory is down.
-func (service *Service) ServeWithinLimits(request *pb.Request, respond store.Responder, serve func(*pb.Request, store.Responder)) {
-	write := request.Write
-	if write.Purge.GetAllowLarge() {
-		serve(request, respond)
-		return
-	}
-	finish := func(failure *pb.Error) {
-		if failure != nil {
-			respond(&pb.Response{Error: failure})
-		} else {
-			serve(request, respond)
-		}
-	}
-	if write.Cutoff != 0 {
-		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), finish)
-		return
-	}
-	// The cutoff comes first, so that the time spent on measuring does not raise it.
-	service.options.Coordinator.Serve(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: write.RangeDeletes}}, func(response *pb.Response) {
-		if response.Error != nil {
-			respond(response)
-			return
-		}
-		request = &pb.Request{Write: copyWrite(write, write.Id, write.LowestUnansweredSequence, response.GetTimestamp.Timestamp)}
-		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(request.Write.Cutoff), finish)
-	})
-}
-
-func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
-	return &pb.WriteRequest{
-		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff,
-		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
-	}
 }
 
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too

@@ -2,144 +2,241 @@ package purge
 
 import (
 	"bytes"
-	"context"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"math/rand/v2"
+	"cmp"
 	"slices"
-	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
-// maxNamedAttemptCount bounds the aborts and lost races in one call of WriteNamed.
+// maxNamedAttemptCount bounds the aborts and lost races of one named request.
 const maxNamedAttemptCount = 10
 
-// errClaimChanged restarts a named write from the directory's rows.
-var errClaimChanged = errors.New("the claim has changed")
-
-// WriteNamed applies a validated write that has a purge name, or returns the result of the first
-// write with that name.
+// namedWrite serves one request that has a purge name.
 //
-// The first caller stores a claim with its cutoff and a request ID. Every caller sends the write with
-// those, so the home shard applies it once, and a rerun after a crash removes nothing newer. Once the
-// receipt is published, it gives the answer.
-func (catalog *Catalog) WriteNamed(ctx context.Context, write *pb.WriteRequest) (*pb.WriteResponse, error) {
-	named := &namedWrite{catalog: catalog, write: write, name: write.Purge.Name, spans: mergeSpans(write.RangeDeletes)}
-	named.proposed = &purgepb.Claim{Fingerprint: named.computeFingerprint(), Cutoff: write.Cutoff, Id: deriveRequestID(write.Id)}
-	if write.Cutoff == 0 {
-		response, err := catalog.ServeData(ctx, &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: write.RangeDeletes}})
-		if err != nil {
-			return nil, err
-		}
-		named.proposed.Cutoff = response.GetTimestamp.Timestamp
-	}
-	for range maxNamedAttemptCount {
-		if response, err := named.runAttempt(ctx); !errors.Is(err, errClaimChanged) {
-			return response, err
-		}
-	}
-	return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the purge named %q was aborted or contended %d times", named.name, maxNamedAttemptCount)
-}
-
+// The name's claim holds the first run's cutoff, and the only request ID under which the write can still commit.
+// A request sends the write under its own ID alone, so the home shard records its one outcome. To take over a
+// claim, it first cancels the claim's ID there, which instead returns the result if that write has committed.
+//
+// The limits and the cutoff are checked before the claim is stored. A process may therefore end at any step:
+// it leaves either nothing, or a claim that any rerun completes.
 type namedWrite struct {
-	catalog *Catalog
+	service *Service
 	write   *pb.WriteRequest
 	name    string
-	spans   []*pb.Span
-	// proposed is the claim that this call stores if there is none.
+	// proposed is the claim that this request stores if the name is free.
 	proposed *purgepb.Claim
+	// cutoffFailure says why proposed has no cutoff.
+	cutoffFailure *pb.Error
+	respond       store.Responder
+	attemptCount  int
+	// expiredID is an expired ID whose receipt, if it had one, was published before the last read of the name.
+	expiredID *pb.RequestId
+	nameState
 }
 
-// deriveRequestID returns an ID with a client of its own, so that the caller's later requests do not
-// evict its result. Every attempt of the caller's request derives the same one.
-func deriveRequestID(id *pb.RequestId) *pb.RequestId {
-	if id == nil {
-		return &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(hlc.FromTime(time.Now()))}
+func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Responder) *namedWrite {
+	named := &namedWrite{service: service, write: write, name: write.Purge.Name, respond: respond}
+	named.proposed = &purgepb.Claim{
+		Fingerprint: computeClaimFingerprint(write), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
+		Id: service.deriveRequestID(write.Id),
 	}
-	hash := sha256.Sum256(mustMarshal(id))
-	return &pb.RequestId{ClientId: binary.LittleEndian.Uint64(hash[:]) | 1, Sequence: 1, Timestamp: id.Timestamp}
+	if write.Cutoff == 0 {
+		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
+			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
+	}
+	return named
 }
 
-// computeFingerprint ignores the cutoff, which a rerun fixes anew, and the order of operations.
-func (named *namedWrite) computeFingerprint() []byte {
-	mutations := slices.SortedFunc(slices.Values(named.write.Mutations), func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
-	hash := sha256.Sum256(mustMarshal(&pb.WriteRequest{RangeDeletes: named.spans, Mutations: mutations, Precondition: named.write.Precondition}))
-	return hash[:]
+func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
+	named := service.newNamedWrite(write, respond)
+	if write.Cutoff != 0 || write.Purge.RequiresClaim {
+		named.runAttempt()
+		return
+	}
+	service.options.Coordinator.Serve(write.NewCutoffRequest(), func(response *pb.Response) {
+		named.proposed.Cutoff, named.cutoffFailure = response.GetTimestamp.GetTimestamp(), response.Error
+		named.runAttempt()
+	})
 }
 
-func (named *namedWrite) runAttempt(ctx context.Context) (*pb.WriteResponse, error) {
-	// The claim is read first: it expires before the receipt, so one of the two is found.
-	claim := new(purgepb.Claim)
-	row, err := named.catalog.getRow(ctx, claimPrefix+named.name)
-	if err == nil {
-		err = claim.UnmarshalVT(row.GetValue())
+// respondIfFailed responds with failure unless that is nil, and reports whether it did.
+func (named *namedWrite) respondIfFailed(failure *pb.Error) bool {
+	if failure != nil {
+		named.respond(&pb.Response{Error: failure})
 	}
-	if err != nil {
-		return nil, err
+	return failure != nil
+}
+
+func (named *namedWrite) makeWrite(claim *purgepb.Claim) *pb.WriteRequest {
+	return copyWrite(named.write, claim.Id, 0, claim.Cutoff)
+}
+
+func (named *namedWrite) ownsClaim() bool { return isSameID(named.claim.GetId(), named.proposed.Id) }
+
+func (named *namedWrite) runAttempt() {
+	if named.attemptCount++; named.attemptCount > maxNamedAttemptCount {
+		named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"the purge named %q was aborted or contended %d times", named.name, maxNamedAttemptCount))
+		return
 	}
-	first, err := named.catalog.FindByName(ctx, named.name)
-	if err != nil {
-		return nil, err
-	}
+	named.readName(func() {
+		if isSameID(named.receipt.GetId(), named.proposed.Id) {
+			named.answerFromName()
+			return
+		}
+		// This follows the read of the claim: a delayed duplicate sees either the result or an outdated claim version.
+		named.service.options.Coordinator.FindResult(named.makeWrite(named.proposed), func(result *pb.Response, failure *pb.Error) {
+			switch {
+			case named.respondIfFailed(failure):
+			case result != nil && result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
+				named.handleResult(result)
+			case named.answerFromName():
+			case named.respondIfFailed(result.GetError()):
+			case named.claim == nil:
+				named.claimFreeName()
+			case named.ownsClaim():
+				named.sendWrite()
+			default:
+				named.takeOverClaim()
+			}
+		})
+	})
+}
+
+// answerFromName responds if the name belongs to another write, or has a receipt. It reports whether it did.
+func (named *namedWrite) answerFromName() bool {
+	claim, receipt, proposed := named.claim, named.receipt, named.proposed
 	isSameSpan := func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }
-	if row != nil && !bytes.Equal(claim.Fingerprint, named.proposed.Fingerprint) || first != nil && !slices.EqualFunc(first.Spans, named.spans, isSameSpan) {
-		return nil, newInvalidError("the purge name %q already belongs to a write with other spans or operations; choose another name", named.name)
-	}
-	if first != nil {
-		return &pb.WriteResponse{CommitTimestamp: first.CommitTimestamp, Cutoff: first.Cutoff, PurgeId: first.Id}, nil
-	}
-	version := row.GetTimestamp()
-	if row == nil {
-		claim = named.proposed
-		if version, err = named.replaceClaim(ctx, 0, claim); err != nil {
-			return nil, err
-		}
-	}
-	response, err := named.catalog.ServeData(ctx, &pb.Request{Write: copyWrite(named.write, claim.Id, 0, claim.Cutoff)})
-	if failure, isFailure := errors.AsType[*pb.Error](err); isFailure {
-		return nil, named.handleFailure(ctx, failure, claim, version, row == nil)
-	}
-	return response.GetWrite(), err
-}
-
-// handleFailure updates the claim with the given version after its write failed, and returns the attempt's error.
-func (named *namedWrite) handleFailure(ctx context.Context, failure *pb.Error, claim *purgepb.Claim, version uint64, isOwnClaim bool) error {
-	isExpired := failure.Code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED
 	switch {
-	case failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, failure.Code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT && isOwnClaim:
-		// Nothing was applied, so the name is free again. A claim that remains only repeats the failure.
-		_, _ = named.replaceClaim(ctx, version, nil)
-	case isExpired && len(named.write.Mutations) > 0:
-		return pb.NewError(failure.Code, "the write named %q began at %s and has no receipt; its puts and deletes are not repeated, because they may have been applied; choose another name",
-			named.name, formatTime(hlc.Timestamp(claim.Id.Timestamp)))
-	case isExpired, failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED:
-		// An expired attempt may have been applied, but repeating range deletes with their cutoff changes nothing.
-		renewed := &purgepb.Claim{Fingerprint: claim.Fingerprint, Cutoff: claim.Cutoff, Id: deriveRequestID(nil)}
-		if _, err := named.replaceClaim(ctx, version, renewed); err != nil {
-			return err
-		}
-		return errClaimChanged
+	case claim != nil && !bytes.Equal(claim.Fingerprint, proposed.Fingerprint),
+		receipt != nil && !slices.EqualFunc(receipt.Spans, mergeSpans(named.write.RangeDeletes), isSameSpan):
+		named.respondIfFailed(newInvalidError(
+			"the purge name %q already belongs to a write with other spans or operations; choose another name", named.name))
+	case claim.GetCutoffArgument() != "" && proposed.CutoffArgument != "" &&
+		claim.CutoffArgument != proposed.CutoffArgument && claim.Cutoff != proposed.Cutoff:
+		named.respondIfFailed(newInvalidError(
+			"the purge name %q already belongs to a run with the cutoff %q, but this one has %q; choose another name",
+			named.name, claim.CutoffArgument, proposed.CutoffArgument))
+	case receipt != nil:
+		commit, cutoff := hlc.Timestamp(receipt.CommitTimestamp), hlc.Timestamp(receipt.Cutoff)
+		result := shardpb.NewWriteResponse(shardpb.ConvertRequestID(receipt.Id), commit, cutoff)
+		result.AlreadyRun = !isSameID(receipt.Id, proposed.Id)
+		named.respond(&pb.Response{Write: result})
+	default:
+		return false
 	}
-	return failure
+	return true
 }
 
-// replaceClaim stores claim, or deletes the row if it is nil, provided that the row has the given
-// version (zero for absent). It returns the new version.
-func (named *namedWrite) replaceClaim(ctx context.Context, version uint64, claim *purgepb.Claim) (uint64, error) {
-	key := []byte(claimPrefix + named.name)
-	response, err := named.catalog.ServeDirectory(ctx, &pb.Request{Write: &pb.WriteRequest{
-		Mutations:    []*pb.Mutation{{Key: key, Value: mustMarshal(claim), Delete: claim == nil}},
-		Precondition: &pb.Precondition{Key: key, IfTimestamp: version, IfAbsent: version == 0},
-	}})
-	if failure, isFailure := errors.AsType[*pb.Error](err); isFailure {
-		if failure.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
-			return 0, errClaimChanged
-		}
-		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "a named purge needs the directory: %s", failure.Message)
+// answerFromClaim responds if result, that of the claim's request, is a commit. It reports whether it did.
+func (named *namedWrite) answerFromClaim(result *pb.Response) bool {
+	if result.GetWrite() != nil {
+		result.Write.AlreadyRun = true
+		named.respond(result)
 	}
-	return response.GetWrite().GetCommitTimestamp(), err
+	return result.GetWrite() != nil
+}
+
+// checkClaimedCutoff refuses to complete an interrupted run if that removes more than the request asks for.
+func (named *namedWrite) checkClaimedCutoff() *pb.Error {
+	requested, claimed, argument := named.write.Cutoff, named.claim.Cutoff, named.proposed.CutoffArgument
+	if requested == 0 || requested >= claimed || argument != "" && argument == named.claim.CutoffArgument {
+		return nil
+	}
+	return newInvalidError("the purge name %q belongs to an interrupted run with cutoff %d, above this one's %d; choose another name",
+		named.name, claimed, requested)
+}
+
+func (named *namedWrite) claimFreeName() {
+	options, cutoff := &named.service.options, named.proposed.Cutoff
+	switch {
+	case named.respondIfFailed(named.cutoffFailure):
+	case hlc.Timestamp(cutoff) <= options.Clock.GetPhysicalTime():
+		named.claimAndSend(named.proposed)
+	default: // A cutoff has the limit of a read timestamp. A claim above it would let a rerun remove rows that do not exist yet.
+		key := named.write.GetHomeKey()
+		options.Coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: key, ReadTimestamp: cutoff}}, func(response *pb.Response) {
+			switch failure := response.Error; failure.GetCode() {
+			case pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
+				named.claimAndSend(named.proposed)
+			case pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+				named.respondIfFailed(newInvalidError("cutoff is not a readable timestamp: %s", failure.Message))
+			default:
+				named.respondIfFailed(failure)
+			}
+		})
+	}
+}
+
+func (named *namedWrite) takeOverClaim() {
+	coordinator, claim := named.service.options.Coordinator, named.claim
+	respondIfUnknown := func(failure *pb.Error) bool {
+		return failure != nil && named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"an earlier run of the purge named %q may have been applied: %s", named.name, failure.Message))
+	}
+	coordinator.CancelWrite(named.makeWrite(claim), func(result *pb.Response, failure *pb.Error) {
+		switch code := result.GetError().GetCode(); {
+		case respondIfUnknown(failure), named.answerFromClaim(result):
+		case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, isSameID(claim.Id, named.expiredID):
+			if !named.respondIfFailed(named.checkClaimedCutoff()) {
+				named.claimAndSend(&purgepb.Claim{
+					Fingerprint: claim.Fingerprint, Cutoff: claim.Cutoff, CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
+				})
+			}
+		default: // The home shard has evicted the result, so only a receipt can tell.
+			coordinator.WaitForReceipts(func(failure *pb.Error) {
+				if !respondIfUnknown(failure) {
+					named.expiredID = claim.Id
+					named.runAttempt()
+				}
+			})
+		}
+	})
+}
+
+func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
+	named.service.checkWriteLimits(named.write, claim.Cutoff, func(failure *pb.Error) {
+		if !named.respondIfFailed(failure) {
+			named.replaceClaim(claim, named.sendWrite)
+		}
+	})
+}
+
+func (named *namedWrite) sendWrite() {
+	named.service.options.Coordinator.Serve(&pb.Request{Write: named.makeWrite(named.claim)}, named.handleResult)
+}
+
+// handleResult continues after an answer to the request's own ID.
+func (named *namedWrite) handleResult(result *pb.Response) {
+	switch code := result.Error.GetCode(); {
+	case code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && named.ownsClaim():
+		// The caller learns of the failure only once the name is free.
+		named.replaceClaim(&purgepb.Claim{}, func() { named.respond(result) })
+	case code == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil:
+		named.proposed.Id = named.service.deriveRequestID(nil)
+		named.runAttempt()
+	default:
+		named.respond(result)
+	}
+}
+
+// previewRun responds if a run would write nothing, and otherwise calls done with its cutoff.
+func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
+	named.readName(func() {
+		switch {
+		case named.answerFromName():
+		case named.claim != nil:
+			named.service.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
+				if !named.answerFromClaim(result) && !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
+					done(&pb.CheckPurgeResponse{Cutoff: named.claim.Cutoff, IsInterrupted: true})
+				}
+			})
+		case !named.respondIfFailed(named.cutoffFailure):
+			done(&pb.CheckPurgeResponse{Cutoff: named.proposed.Cutoff})
+		}
+	})
 }

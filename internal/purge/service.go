@@ -6,6 +6,7 @@ package purge
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -34,6 +35,7 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Routes      *routing.Cache
+	Random      *rand.Rand
 	Logger      *slog.Logger
 }
 

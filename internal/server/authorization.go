@@ -58,7 +58,7 @@ func (server *Server) interceptUnary(ctx context.Context, request any, info *grp
 	if failure := server.admitCall(ctx, info.FullMethod); failure != nil {
 		return nil, failure
 	}
-	return handle(ctx, request)
+	return handleWithValidText(ctx, request, info.FullMethod, handle)
 }
 
 // interceptStartup guards the formation service before the roles are loaded.
@@ -68,7 +68,7 @@ func (server *Server) interceptStartup(ctx context.Context, request any, info *g
 			return nil, failure
 		}
 	}
-	return handle(ctx, request)
+	return handleWithValidText(ctx, request, info.FullMethod, handle)
 }
 
 func (server *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

@@ -67,6 +67,9 @@ func (config *Config) Validate() error {
 	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
 		return fmt.Errorf("--advertise is %q, expected a host and port at which other nodes can reach this one", config.AdvertiseAddress)
 	}
+	if failure := cmp.Or(pb.ValidateText("--advertise", config.AdvertiseAddress), pb.ValidateText("--zone", config.Zone)); failure != nil {
+		return failure
+	}
 	if config.MemoryBytes < minMemoryBytes {
 		return fmt.Errorf("--memory is %d bytes, below the minimum of %d MiB", config.MemoryBytes, minMemoryBytes>>20)
 	}

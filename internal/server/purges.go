@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,24 +14,13 @@ import (
 )
 
 const (
-	// namedPurgeTimeout bounds one attempt of a named purge.
-	namedPurgeTimeout = time.Minute
 	// GetPurge waits up to publicationTimeout for a receipt that may be on its way to the directory.
 	publicationTimeout, publicationPollInterval = 3 * time.Second, 20 * time.Millisecond
 )
 
 func init() {
 	registerService(func(server *Server) {
-		serve := server.serve
-		service := &purgeService{server: server, catalog: server.newPurgeCatalog(serve)}
-		server.serve = func(request *pb.Request, respond func(*pb.Response)) {
-			if request.Write.GetPurge().GetName() == "" {
-				serve(request, respond)
-			} else {
-				go func() { respond(service.writeNamed(request.Write)) }() // The request budget bounds these goroutines.
-			}
-		}
-		pb.RegisterPurgesServer(server.grpcServer, service)
+		pb.RegisterPurgesServer(server.grpcServer, &purgeService{server: server, catalog: server.newPurgeCatalog()})
 	})
 }
 
@@ -44,26 +32,12 @@ type purgeService struct {
 	catalog *purge.Catalog
 }
 
-func (server *Server) newPurgeCatalog(serveData func(*pb.Request, func(*pb.Response))) *purge.Catalog {
-	makeBlocking := func(serve func(*pb.Request, func(*pb.Response))) purge.ServeFunc {
-		return func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-			return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
-				serve(request, func(response *pb.Response) { done(response, response.Error) })
-			})
-		}
-	}
-	return &purge.Catalog{ServeDirectory: makeBlocking(server.node.Coordinator.ServeDirectory), ServeData: makeBlocking(serveData)}
-}
-
-func (service *purgeService) writeNamed(write *pb.WriteRequest) *pb.Response {
-	ctx, cancel := context.WithTimeout(context.Background(), namedPurgeTimeout)
-	defer cancel()
-	response, err := service.catalog.WriteNamed(ctx, write)
-	failure, isFailure := errors.AsType[*pb.Error](err)
-	if err != nil && !isFailure {
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the purge named %q did not finish: %v", write.Purge.Name, err)
-	}
-	return &pb.Response{Write: response, Error: failure}
+func (server *Server) newPurgeCatalog() *purge.Catalog {
+	return &purge.Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+			server.node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
+		})
+	}}
 }
 
 func (service *purgeService) isMonitor(ctx context.Context) bool {
@@ -168,7 +142,7 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 
 // listRecentPurges returns up to limit purges, newest first, without authorization.
 func (server *Server) listRecentPurges(ctx context.Context, limit int) ([]*pb.Purge, error) {
-	response, err := server.newPurgeCatalog(nil).List(ctx, &pb.ListPurgesRequest{Limit: uint32(limit)})
+	response, err := server.newPurgeCatalog().List(ctx, &pb.ListPurgesRequest{Limit: uint32(limit)})
 	if err != nil {
 		return nil, err
 	}
@@ -176,17 +150,18 @@ func (server *Server) listRecentPurges(ctx context.Context, limit int) ([]*pb.Pu
 }
 
 func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPurgeRequest) (*pb.CheckPurgeResponse, error) {
-	if failure := (&pb.WriteRequest{RangeDeletes: request.Spans, Cutoff: request.Cutoff}).Validate(); failure != nil {
+	write := &pb.WriteRequest{RangeDeletes: request.Spans, Cutoff: request.Cutoff, Purge: request.Purge}
+	if failure := write.Validate(); failure != nil {
 		return nil, failure
 	}
-	if request.Cutoff == 0 {
+	if request.Cutoff == 0 && (request.Purge.GetName() == "" || !request.Purge.RequiresClaim) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0, expected the result of GetTimestamp or an earlier timestamp")
 	}
 	if failure := service.authorizeSpans(ctx, request.Spans...); failure != nil {
 		return nil, failure
 	}
 	return callOnLoop(ctx, service.server, func(done func(*pb.CheckPurgeResponse, *pb.Error)) {
-		service.server.node.Purges.CheckLimits(request.Spans, hlc.Timestamp(request.Cutoff), func(failure *pb.Error) { done(&pb.CheckPurgeResponse{}, failure) })
+		service.server.node.Purges.CheckPurge(write, done)
 	})
 }
 

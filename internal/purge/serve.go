@@ -1,0 +1,91 @@
+package purge
+
+import (
+	"cmp"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// ServePurge answers a validated write that has range deletes. Unless it has a name or exceeds the limits,
+// it goes to serve. That needs only cached settings and routes, so it works while the directory is down.
+func (service *Service) ServePurge(request *pb.Request, respond store.Responder, serve func(*pb.Request, store.Responder)) {
+	write := request.Write
+	switch {
+	case write.Purge.GetName() != "":
+		service.serveNamed(write, respond)
+	case write.Purge.GetAllowLarge():
+		serve(request, respond)
+	case write.Cutoff != 0:
+		service.admitPurge(write, respond, func() { serve(request, respond) })
+	default: // The cutoff comes first, so that the time spent on measuring does not raise it.
+		service.options.Coordinator.Serve(write.NewCutoffRequest(), func(response *pb.Response) {
+			if response.Error != nil {
+				respond(response)
+				return
+			}
+			write = copyWrite(write, write.Id, write.LowestUnansweredSequence, response.GetTimestamp.Timestamp)
+			service.ServePurge(&pb.Request{Write: write}, respond, serve)
+		})
+	}
+}
+
+// admitPurge calls send if write is within the limits, and otherwise responds. The limits do not apply to
+// a write that has a result. Both are requested at once, so that neither waits for the other.
+func (service *Service) admitPurge(write *pb.WriteRequest, respond store.Responder, send func()) {
+	isDone, isFindingResult := false, write.Id != nil
+	var refusal, findFailure *pb.Error
+	refuseIfFinal := func() {
+		if isDone || isFindingResult || refusal == nil {
+			return
+		}
+		isDone = true
+		respond(&pb.Response{Error: cmp.Or(findFailure, refusal)})
+	}
+	if isFindingResult {
+		service.options.Coordinator.FindResult(write, func(result *pb.Response, failure *pb.Error) {
+			if isFindingResult, findFailure = false, failure; result != nil && !isDone {
+				isDone = true
+				respond(result)
+			}
+			refuseIfFinal()
+		})
+	}
+	service.CheckLimits(write.RangeDeletes, hlc.Timestamp(write.Cutoff), func(failure *pb.Error) {
+		if refusal = failure; refusal == nil && !isDone {
+			isDone = true
+			send()
+		}
+		refuseIfFinal()
+	})
+}
+
+func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutoff uint64) *pb.WriteRequest {
+	return &pb.WriteRequest{
+		Id: id, LowestUnansweredSequence: lowestUnanswered, Cutoff: cutoff,
+		Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Precondition: write.Precondition, Purge: write.Purge,
+	}
+}
+
+// CheckPurge reports what ServePurge would do with write, and changes nothing. The write has a cutoff or requires a claim.
+func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPurgeResponse, *pb.Error)) {
+	checkLimits := func(checked *pb.CheckPurgeResponse) {
+		service.checkWriteLimits(write, checked.Cutoff, func(failure *pb.Error) { done(checked, failure) })
+	}
+	if write.Purge.GetName() == "" {
+		checkLimits(&pb.CheckPurgeResponse{Cutoff: write.Cutoff})
+		return
+	}
+	service.newNamedWrite(write, func(response *pb.Response) {
+		done(&pb.CheckPurgeResponse{Cutoff: response.Write.GetCutoff(), EarlierPurgeId: response.Write.GetPurgeId()}, response.Error)
+	}).previewRun(checkLimits)
+}
+
+func (service *Service) checkWriteLimits(write *pb.WriteRequest, cutoff uint64, done func(*pb.Error)) {
+	if write.Purge.GetAllowLarge() {
+		done(nil)
+	} else {
+		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)
+	}
+}

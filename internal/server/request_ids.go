@@ -1,0 +1,18 @@
+package server
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// bindRequestID replaces the client ID by its hash with the user's name, so that no user can read or evict
+// the results of another user or of a node. It does nothing without an ID or without authentication.
+func bindRequestID(id *pb.RequestId, user string) {
+	if id != nil && user != "" {
+		var buffer [64]byte
+		hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(buffer[:0], id.ClientId), user...))
+		id.ClientId = max(binary.LittleEndian.Uint64(hash[:]), 1)
+	}
+}

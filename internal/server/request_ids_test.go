@@ -1,0 +1,25 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+func TestEachUserHasItsOwnRequestIDs(t *testing.T) {
+	getClientID := func(user string) uint64 {
+		write := &pb.WriteRequest{
+			Id: &pb.RequestId{ClientId: 7, Sequence: 1, Timestamp: uint64(hlc.MinValidTimestamp)}, Mutations: []*pb.Mutation{{Key: []byte("a")}},
+		}
+		_, failure := new(Server).admitRequest(Caller{Name: user}, &pb.Request{Write: write}, 1)
+		require.Nil(t, failure)
+		return write.Id.ClientId
+	}
+	expected := getClientID("first")
+	require.Equal(t, expected, getClientID("first"))
+	require.NotContains(t, []uint64{7, getClientID("second")}, expected)
+	require.EqualValues(t, 7, getClientID(""))
+}
