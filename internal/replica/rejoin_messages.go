@@ -11,27 +11,7 @@ import (
 // PermitRecovery gives the replica an operator's permit for its shard.
 func (replica *Replica) PermitRecovery(permit *pb.RecoveryPermit) {
 	replica.processReady()
-	replica.stepRejoin(rejoin.Permit{Participants: decodeParticipants(permit)})
-}
-
-func decodeParticipants(permit *pb.RecoveryPermit) (participants []rejoin.Participant) {
-	for _, listed := range permit.Replicas {
-		participants = append(participants, rejoin.Participant{
-			ID: identity.ReplicaID(listed.ReplicaId), Incarnation: rejoin.Incarnation(listed.Incarnation), IsLossAccepted: listed.HasLostData,
-		})
-	}
-	return participants
-}
-
-func encodeParticipants(participants []rejoin.Participant) []byte {
-	var permit pb.RecoveryPermit
-	for _, participant := range participants {
-		permit.Replicas = append(permit.Replicas, &pb.RecoveryReplica{
-			ReplicaId: uint64(participant.ID), Incarnation: uint64(participant.Incarnation), HasLostData: participant.IsLossAccepted,
-		})
-	}
-	payload, _ := permit.MarshalVT() // It never fails.
-	return payload
+	replica.stepRejoin(rejoin.Permit{Participants: rejoin.DecodeParticipants(permit)})
 }
 
 // sendToPeersAndLeader also reaches a leader that the descriptor lacks.
@@ -69,7 +49,8 @@ func (replica *Replica) sendRejoinMessage(to identity.ReplicaID, event rejoin.Ev
 		})
 		replica.sendHeartbeat(to)
 	case rejoin.Nomination:
-		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: encodeParticipants(event.Participants)})
+		payload, _ := rejoin.EncodeParticipants(event.Participants).MarshalVT() // It never fails.
+		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: payload})
 	}
 }
 
@@ -116,7 +97,7 @@ func (replica *Replica) handleNomination(message *Message) {
 		replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
 	} else if replica.canStartRecovery() {
 		replica.stepRejoin(rejoin.Nomination{
-			HighestTerm: message.Term, Participants: decodeParticipants(&participants), NextIncarnation: replica.host.drawIncarnation(),
+			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants), NextIncarnation: replica.host.drawIncarnation(),
 		})
 	}
 }

@@ -27,3 +27,23 @@ func MakePermit(shardID identity.ShardID, reports map[identity.NodeID]*pb.Replic
 	}
 	return permit
 }
+
+// DecodeParticipants returns the replicas that permit lists.
+func DecodeParticipants(permit *pb.RecoveryPermit) (participants []Participant) {
+	for _, listed := range permit.Replicas {
+		participants = append(participants,
+			Participant{identity.ReplicaID(listed.ReplicaId), Incarnation(listed.Incarnation), listed.HasLostData})
+	}
+	return participants
+}
+
+// EncodeParticipants is the inverse of DecodeParticipants.
+func EncodeParticipants(participants []Participant) *pb.RecoveryPermit {
+	permit := &pb.RecoveryPermit{}
+	for _, participant := range participants {
+		permit.Replicas = append(permit.Replicas, &pb.RecoveryReplica{
+			ReplicaId: uint64(participant.ID), Incarnation: uint64(participant.Incarnation), HasLostData: participant.IsLossAccepted,
+		})
+	}
+	return permit
+}

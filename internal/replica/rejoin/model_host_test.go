@@ -1,0 +1,342 @@
+//go:build !race
+
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// rule is a set of the protocol's rules. The model removes one by falsifying the machine's input, so that
+// the machine needs no switch.
+type rule uint16
+
+const (
+	ordinaryVotesNameCandidate rule = 1 << iota
+	recoveryVotesNameCandidate
+	nominationsNameCandidate
+	requestsNameVoters
+	admissionsNameReceiver
+	admissionsFollowCommit
+	permitsNameVoters
+	recoveryNeedsEveryVoter
+	recoveryChecksLosses
+	rejoinsSupersedeDisks
+	lossesCoverChildren
+	witnessExcludesEarlierSplits
+)
+
+func (model *model) lacksRule(removed rule) bool { return model.removedRules&removed != 0 }
+
+// host performs the steps of one replica.
+type host struct {
+	*modelReplica
+	model   *model
+	state   *modelState
+	machine *Machine
+	index   int
+	// preferredID wins ties between candidates.
+	preferredID identity.ReplicaID
+}
+
+func (model *model) getHost(state *modelState, index int) host {
+	return host{modelReplica: &state.replicas[index], model: model, state: state, machine: &state.machines[index], index: index}
+}
+
+func (host host) getLeadership() *leadership { return &host.state.leaderships[host.term-1] }
+
+// isRunning is false before the split, and after the replica has applied its removal.
+func (host host) isRunning() bool {
+	return host.last != nil && host.applied.descriptor.FindReplica(host.machine.id.GetNode()) != nil
+}
+
+func (host host) makeView() View {
+	preferredID := host.preferredID
+	view := View{
+		Voters: host.applied.descriptor, Generation: host.applied.descriptor.Generation, LoggedDescriptor: host.last.descriptor,
+		Term: host.term, LastEntry: host.last.getPosition(), CommitIndex: host.applied.index, AppliedIndex: host.applied.index,
+		HighestTimestamp: host.last.getOwnTimestamp(), LoggedRejoins: host.last,
+		AppliedRejoinTimestamp: host.applied.GetTimestamp(host.machine.id),
+		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses),
+		IsPreferred:            func(left, _ identity.ReplicaID) bool { return left == preferredID },
+	}
+	if host.isLeader {
+		view.Leader = host.machine.id
+	}
+	if host.model.lacksRule(admissionsFollowCommit) {
+		view.CommitIndex = host.last.index
+	}
+	if host.model.lacksRule(rejoinsSupersedeDisks) {
+		view.LoggedRejoins = host.model.root
+	}
+	return view
+}
+
+// stepMachine performs the actions for event. It returns a probe, reply or nomination instead of sending it.
+func (host host) stepMachine(event Event) (unsent Send) {
+	view, incarnation := host.makeView(), host.machine.incarnation
+	actions := host.machine.Step(&view, event)
+	host.state.symmetricReplicas &^= 1 << host.index
+	if host.machine.incarnation != incarnation {
+		host.incarnationCount++
+	}
+	for _, action := range actions {
+		switch action := action.(type) {
+		case Send:
+			if _, isAdmission := action.Message.(Admission); isAdmission {
+				host.sendAdmission(action)
+			} else if _, isNomination := unsent.Message.(Nomination); !isNomination {
+				unsent = action
+			}
+		case ProposeRejoin:
+			var key entryKey
+			if action.Supersedes {
+				key.supersedes = 1 << getIndex(action.Peer)
+			}
+			host.appendEntry(key)
+			host.stepMachine(LogAdvanced{})
+		case ProposeRejoinOfAll:
+			host.appendEntry(entryKey{supersedes: 1<<maxReplicaCount - 1})
+		case StartCampaign:
+			host.startCampaign(action.Term)
+		case AnswerVoteRequest:
+			host.answerVoteRequest(event.(VoteRequest), action.Vote)
+		case CountVotes:
+			host.countVotes(action)
+		case RecordLoss:
+			host.hasLoss = true
+		case ClearLoss:
+			host.hasLoss, host.isDamaged = false, false
+		}
+	}
+	host.record = host.machine.GetRecord(host.applied.GetTimestamp(host.machine.id))
+	return unsent
+}
+
+func (host host) sendAdmission(action Send) {
+	sent := message{to: getIndex(action.To), event: action.Message, match: host.last}
+	for sent.match != nil && sent.match.index > uint64(host.getLeadership().matchIndexes[sent.to]) {
+		sent.match = sent.match.parent
+	}
+	host.model.sendMessage(host.state, sent)
+}
+
+func (host host) receiveMessage(received *message) {
+	model, present, next := host.model, host.machine.incarnation, host.state.getIncarnation(host.index, 1)
+	switch event := received.event.(type) {
+	case nil:
+		participants := received.listParticipants()
+		if model.lacksRule(nominationsNameCandidate) {
+			findParticipant(participants, host.machine.id).Incarnation = present
+		}
+		if host.state.remaining.campaigns > 0 {
+			host.stepMachine(Nomination{received.term, participants, next})
+		}
+	case VoteRequest:
+		if event.NextIncarnation = next; event.Voter != 0 && model.lacksRule(requestsNameVoters) {
+			event.Voter = present
+		}
+		host.stepMachine(event)
+	case Vote:
+		if event.Voter == 0 && model.lacksRule(ordinaryVotesNameCandidate) || event.Voter != 0 && model.lacksRule(recoveryVotesNameCandidate) {
+			event.Candidate = present
+		}
+		host.stepMachine(event)
+	case Admission:
+		if model.lacksRule(admissionsNameReceiver) {
+			event.Receiver = present
+		}
+		event.HasLostEntries = received.match != nil && !host.last.hasEntry(received.match)
+		host.stepMachine(event)
+	case Probe:
+		// It arrives once, because the probes of two incarnations could alternate without end.
+		index := model.messageIndexes[*received]
+		host.state.network = slices.DeleteFunc(slices.Clone(host.state.network), func(other int32) bool { return other == index })
+		host.stepMachine(event)
+	default:
+		host.stepMachine(event)
+	}
+}
+
+func (received *message) listParticipants() []Participant {
+	return slices.DeleteFunc(slices.Clone(received.participants[:]), func(participant Participant) bool { return participant.ID == 0 })
+}
+
+func (host host) becomeFollower() {
+	if host.isLeader {
+		ended := host.getLeadership()
+		*ended = leadership{base: ended.base, last: ended.last, committed: ended.committed}
+	}
+	host.isLeader, host.votes = false, 0
+	host.machine.Step(&View{}, LeadershipEnded{})
+}
+
+func (host host) raiseTerm(term uint64) {
+	if term > host.term {
+		host.becomeFollower()
+		host.term, host.vote = term, 0
+	}
+}
+
+func (host host) startCampaign(term uint64) {
+	host.state.remaining.campaigns--
+	host.raiseTerm(term)
+	host.vote, host.votes = host.machine.id, 1<<host.index
+	for _, member := range host.applied.descriptor.Replicas {
+		request, isValid := host.machine.MakeVoteRequest(member.GetReplicaID(), term, host.last.getPosition())
+		if isValid && member.IsVoter() && member.GetReplicaID() != host.machine.id {
+			host.model.sendMessage(host.state, message{to: getIndex(member.GetReplicaID()), event: request})
+		}
+	}
+}
+
+func (host host) answerVoteRequest(request VoteRequest, vote Vote) {
+	host.raiseTerm(request.Term)
+	isUpToDate := request.LastEntry.Term > host.last.term ||
+		request.LastEntry.Term == host.last.term && request.LastEntry.Index >= host.last.index
+	if request.Term == host.term && (host.vote == 0 || host.vote == request.From) && isUpToDate {
+		host.vote = request.From
+		host.model.sendMessage(host.state, message{to: getIndex(request.From), event: vote})
+	}
+}
+
+func (host host) countVotes(votes CountVotes) {
+	if host.votes == 0 || votes.Term != host.term {
+		return
+	}
+	for _, voter := range votes.Voters {
+		host.votes |= 1 << getIndex(voter)
+	}
+	if !host.applied.descriptor.HasQuorum(host.votes.hasID) {
+		return
+	}
+	if host.votes = 0; host.getLeadership().base != nil {
+		if !host.model.reportsOnlyLostWrites() {
+			host.state.violation = "one term has two leaderships"
+		}
+		return
+	}
+	base := host.last
+	host.isLeader, *host.getLeadership() = true, leadership{base: base, isRunning: true}
+	// A Rejoin of all replicas takes the role of Raft's empty entry.
+	if host.stepMachine(LeadershipStarted{}); host.last == base {
+		host.appendEntry(entryKey{})
+	}
+}
+
+func (host host) appendEntry(key entryKey) {
+	key.parent, key.term, key.leader = host.last, host.term, host.machine.incarnation
+	host.last = host.model.getEntry(key)
+	host.getLeadership().last, host.getLeadership().matchIndexes[host.index] = host.last, uint8(host.last.index)
+}
+
+// acceptAppend counts the acknowledgement at once. That includes every delay, because a commit is a separate step.
+func (host host) acceptAppend(last *entry) {
+	host.raiseTerm(last.term)
+	host.last, host.votes = last, 0
+	if leader := host.getLeadership(); leader.isRunning {
+		leader.matchIndexes[host.index] = max(leader.matchIndexes[host.index], uint8(last.index))
+	}
+	// A membership change arrives with a commit index that includes the previous one.
+	for last.descriptor.Generation > host.applied.descriptor.Generation+1 {
+		host.applyEntries(host.findNextApply())
+	}
+}
+
+// findNextApply returns the first committed, unapplied entry that can change the machine or the voters, or nil.
+func (host host) findNextApply() (next *entry) {
+	for last := host.last; last.index > host.applied.index; last = last.parent {
+		isRelevant := last.changesVoters || last.index == host.machine.admission.index ||
+			host.machine.IsCurrent() && last.supersedes.hasID(host.machine.id)
+		if isRelevant && host.state.committed.hasEntry(last) {
+			next = last
+		}
+	}
+	return next
+}
+
+func (host host) applyEntries(last *entry) {
+	if last != nil {
+		host.applied = last
+	}
+	host.stepMachine(LogAdvanced{})
+}
+
+func (host host) commitEntry(last *entry) {
+	if host.getLeadership().committed = last; last.index > host.state.committed.index {
+		host.state.committed, host.state.committers = last, host.applied.descriptor
+	}
+	host.applyEntries(last)
+}
+
+// makeProbe returns the probe of the present round.
+func (host host) makeProbe() Event {
+	machine, view := *host.machine, host.makeView()
+	machine.statuses = nil
+	for _, action := range machine.Step(&view, ProbeTimer{}) {
+		if send, isSend := action.(Send); isSend {
+			return send.Message
+		}
+	}
+	panic("a replica that is not Current sent no probe")
+}
+
+// finishProbeRound gets replies from peers, and ends the round.
+func (host host) finishProbeRound(peers replicaSet) {
+	model, probe := host.model, host.makeProbe()
+	for index := range model.replicaCount {
+		if peers>>index&1 != 0 {
+			// The copy leaves a leader's part to the step that delivers a probe to it.
+			peer := model.getHost(host.state, index)
+			machine, view := *peer.machine, peer.makeView()
+			host.stepMachine(machine.Step(&view, probe)[0].(Send).Message)
+		}
+	}
+	send := host.stepMachine(ProbeTimer{ExcludesMissingVoters: model.hasRecoveryTimeout || model.lacksRule(recoveryNeedsEveryVoter)})
+	nomination, isNomination := send.Message.(Nomination)
+	if remaining := &host.state.remaining; isNomination && nomination.HighestTerm < model.maxTerm &&
+		remaining.nominations > 0 && remaining.campaigns > 0 {
+		remaining.nominations--
+		host.state.symmetricReplicas &^= 1 << getIndex(send.To)
+		sent := message{to: getIndex(send.To), term: nomination.HighestTerm}
+		copy(sent.participants[:], nomination.Participants)
+		model.sendMessage(host.state, sent)
+		if candidate := model.getHost(host.state, sent.to); !model.hasSlowProbes {
+			candidate.receiveMessage(&sent)
+		}
+	}
+}
+
+// restartOn starts a new incarnation on contents.
+func (host host) restartOn(contents disk, hasWitness bool) {
+	host.becomeFollower()
+	host.disk = contents
+	host.record.IsIntact = host.record.IsIntact && hasWitness
+	host.incarnationCount++
+	// A loss that was recorded for the child does not cover its parent.
+	*host.machine = Open(host.machine.id, host.state.getIncarnation(host.index, 0), host.record, host.hasLoss && host.last != nil)
+}
+
+// applySplit creates the replica from its parent. If usesWitness, the parent first hears from just enough
+// peers for its witness to count. They have logged the split.
+func (host host) applySplit(usesWitness bool) {
+	root := host.model.root
+	view := View{Voters: root.descriptor, Generation: initialGeneration - 1, LoggedRejoins: root}
+	if usesWitness && host.machine.IsIntact() {
+		for offset := range host.model.voterCount / 2 {
+			host.machine.Step(&view, ProbeReply{host.machine.incarnation, Status{
+				ID: makeID((host.index + offset + 1) % host.model.voterCount), Record: Record{IsIntact: true}, IsCurrent: true,
+				LoggedDescriptor: root.descriptor, LoggedRejoins: root,
+			}})
+		}
+		host.machine.Step(&view, ProbeTimer{})
+	}
+	if view.Generation++; host.model.lacksRule(witnessExcludesEarlierSplits) {
+		view.Generation++
+	}
+	host.incarnationCount++
+	isCoveredByLoss := host.hasLoss && !host.model.lacksRule(lossesCoverChildren)
+	*host.machine = host.machine.OpenChild(&view, host.state.getIncarnation(host.index, 0), isCoveredByLoss)
+	host.last, host.applied, host.record = root, root, host.machine.GetRecord(0)
+}
