@@ -97,7 +97,7 @@ func (replica *Replica) advanceRejoin() {
 
 // stepRejoin gives event to the machine, and performs its actions. Raft's output must have been processed.
 func (replica *Replica) stepRejoin(event rejoin.Event) {
-	if replica.isClosed {
+	if isStarted := replica.rejoin.GetIncarnation() != 0; !isStarted || replica.isClosed {
 		return
 	}
 	view, err := replica.makeRejoinView()

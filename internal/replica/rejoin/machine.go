@@ -87,7 +87,7 @@ type View struct {
 }
 
 // Machine is one replica's part of the protocol. A copy is independent of the original, because no
-// Step changes the elements of a slice.
+// Step changes the elements of a slice. The zero value is Unproven, and must not be stepped.
 type Machine struct {
 	id          identity.ReplicaID
 	incarnation Incarnation
