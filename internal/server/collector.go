@@ -53,7 +53,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("can_lead", "0 while the node drains, its disk stalls or its clock is wrong.", convertBool(status.LeadRestriction == ""))
 	emitGauge("disk_stalled", "1 while a log sync takes over 500 ms, or over 300 ms and twice as long as on most peers.",
 		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
-	emit(prometheus.CounterValue, "corrupt_replicas_total", "Replicas found corrupt, which are rebuilt from their peers.", float64(sample.corruptionCount))
+	emit(prometheus.CounterValue, "corrupt_replicas_total", "Corrupt or missing tables, manifests and log data found.", float64(sample.corruptionCount))
 	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
 	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))

@@ -101,7 +101,7 @@ type MeasureRequest struct {
 	// Disjoint spans.
 	Spans  []*tidemarkpb.Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	Cutoff uint64             `protobuf:"fixed64,3,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	// If zero, the answer is an upper bound of the shard's size. Otherwise the covered rows are counted, until
+	// If zero, the answer is an upper bound of the shard's size. Otherwise the covered rows are estimated, until
 	// they exceed this size.
 	LimitBytes    uint64 `protobuf:"varint,4,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
