@@ -106,10 +106,12 @@ func (gate *Gate) GetPolicy(user string) (*security.Policy, *pb.Error) {
 	return gate.current.Load().policy, nil
 }
 
-// Serve passes a valid request to serve if user may make it. An empty user, as in a cluster without
-// TLS, may do anything. respond may run on any goroutine.
+// isUnrestricted reports whether no role applies to user. It is empty in a cluster without TLS.
+func isUnrestricted(user string) bool { return user == "" || security.IsReserved(user) }
+
+// Serve passes a valid request to serve if user may make it. respond may run on any goroutine.
 func (gate *Gate) Serve(user string, request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {
-	if user == "" || security.IsReserved(user) {
+	if isUnrestricted(user) {
 		serve(request, respond)
 		return
 	}
@@ -132,6 +134,10 @@ func (gate *Gate) Serve(user string, request *pb.Request, respond func(*pb.Respo
 // ServeClient is Serve for request.Principal, with a response that reveals no keys outside its spans.
 func (gate *Gate) ServeClient(request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {
 	user := request.Principal
+	if isUnrestricted(user) {
+		serve(request, respond)
+		return
+	}
 	gate.Serve(user, request, func(response *pb.Response) {
 		if len(response.Error.GetRoutes()) > 0 {
 			response = &pb.Response{Error: proto.CloneOf(response.Error)}

@@ -15,6 +15,8 @@ import (
 type client struct {
 	cluster *cluster
 	id      uint64
+	// user is nil for a client that may do anything.
+	user *user
 	// isDirect makes it send writes and gets to leaders, instead of through any node's coordinator.
 	isDirect                bool
 	timeout, attemptTimeout time.Duration
@@ -39,6 +41,7 @@ func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client 
 
 // sendAttempt delivers request to target, and calls done once, with the response or a transport error.
 func (client *client) sendAttempt(target *machine, request *pb.Request, done func(*pb.Response)) {
+	done = client.attachUser(request, done)
 	cluster, id, isDone, issuedTimestamp := client.cluster, target.id, false, client.cluster.history.highestTimestamp
 	finish := func(response *pb.Response) {
 		if !isDone {
@@ -65,7 +68,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 		target.onStop = append(target.onStop, func() { fail(true) })
 		responseCount := 0
 		process.Post(func() {
-			cluster.serveRequest(target, received, func(response *pb.Response) {
+			cluster.serveThroughGate(target, received, func(response *pb.Response) {
 				if responseCount++; responseCount > 1 {
 					cluster.reportFailure("node %d responded twice to %v", id, request)
 				}
