@@ -88,10 +88,10 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 				return
 			}
 			write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
-			client.sendWrite(write, deadline, finish)
+			client.sendWithReruns(write, deadline, finish)
 		})
 	default:
-		client.sendWrite(write, deadline, finish)
+		client.sendWithReruns(write, deadline, finish)
 	}
 }
 

@@ -36,8 +36,8 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 	}
 }
 
-// runScript runs script on a healthy cluster, followed by the usual recovery and checks.
-func runScript(t *testing.T, seed uint64, configure func(*parameters), script func(*scenario)) {
+// startScenario returns a healthy cluster.
+func startScenario(t *testing.T, seed uint64, configure func(*parameters)) *scenario {
 	cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
 	cluster.parameters = parameters{
 		machineCount: founderCount, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
@@ -49,7 +49,14 @@ func runScript(t *testing.T, seed uint64, configure func(*parameters), script fu
 	cluster.startMachines()
 	cluster.requireProgress(cluster.findProblem)
 	cluster.runFor(time.Second)
-	script(&scenario{cluster, t, cluster.newClient(true, 3*time.Second)})
+	return &scenario{cluster, t, cluster.newClient(true, 3*time.Second)}
+}
+
+// runScript runs script on a healthy cluster, followed by the usual recovery and checks.
+func runScript(t *testing.T, seed uint64, configure func(*parameters), script func(*scenario)) {
+	started := startScenario(t, seed, configure)
+	script(started)
+	cluster := started.cluster
 	cluster.world.Heal()
 	cluster.world.SetFilter(nil)
 	cluster.endFaults()

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// callsPerNamedPurge is the mean number of other calls between two named purges.
+const callsPerNamedPurge = 25
+
+// scheduleNamedPurges issues named batches. Whoever first learns of one's commit, from an answer or
+// from a read, deletes one of its puts, which the checker requires to be ordered after it.
+func (cluster *cluster) scheduleNamedPurges() {
+	cluster.world.Schedule(drawInterval(cluster.random, callsPerNamedPurge*cluster.callInterval), func() {
+		if !cluster.isFaultPhase() {
+			return
+		}
+		cluster.scheduleNamedPurges()
+		if cluster.history.activeCount >= maxActiveCount {
+			return
+		}
+		write := cluster.drawWrite()
+		write.Purge = &pb.PurgeOptions{Name: fmt.Sprint("job ", len(cluster.history.writes))}
+		if len(write.RangeDeletes) == 0 {
+			write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(cluster.drawKey()))}
+		}
+		cluster.pollBatch(write, 4)
+		drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
+			if failure == nil {
+				cluster.deleteFromBatch(write)
+			}
+		})
+	})
+}
+
+// pollBatch reads a key of write up to attemptCount times, until it has the write's value.
+func (cluster *cluster) pollBatch(write *pb.WriteRequest, attemptCount int) {
+	if len(write.Mutations) < 2 || attemptCount == 0 {
+		return
+	}
+	mutation := drawElement(cluster.random, write.Mutations...)
+	cluster.world.Schedule(drawDuration(cluster.random, 2*time.Millisecond, 50*time.Millisecond), func() {
+		if !cluster.isFaultPhase() {
+			return
+		}
+		cluster.clients[0].runRead(&pb.Request{Get: &pb.GetRequest{Key: mutation.Key}}, func(failure *pb.Error) {
+			if failure != nil {
+				return
+			}
+			if rows := cluster.history.reads[len(cluster.history.reads)-1].Rows; len(rows) > 0 && rows[0].Value == checker.HashValue(mutation.Value) {
+				cluster.deleteFromBatch(write)
+			} else {
+				cluster.pollBatch(write, attemptCount-1)
+			}
+		})
+	})
+}
+
+func (cluster *cluster) deleteFromBatch(write *pb.WriteRequest) {
+	if len(write.Mutations) == 0 || !cluster.isFaultPhase() {
+		return
+	}
+	key := drawElement(cluster.random, write.Mutations...).Key
+	deletion := &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.FromKey(key))}}
+	if cluster.random.IntN(3) == 0 {
+		deletion = &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Delete: true}}}
+	}
+	// The checker orders two calls only if one ends strictly before the other starts.
+	cluster.world.Schedule(time.Nanosecond, func() { cluster.clients[0].runWrite(deletion, cutoffFromClient, func(*pb.Error) {}) })
+}
+
+// namedRuns is the runs of one named write by several clients. The history records them as one call.
+type namedRuns struct {
+	cluster     *cluster
+	activeCount int
+	// result is the first success. ownResultCount counts the successes without already_run.
+	result         *pb.WriteResponse
+	ownResultCount int
+	failure        *pb.Error
+	done           func(*pb.Response)
+}
+
+// sendWithReruns is sendWrite. For a named write, other clients also run it, and done gets the first success.
+func (client *client) sendWithReruns(write *pb.WriteRequest, deadline time.Duration, done func(*pb.Response)) {
+	cluster := client.cluster
+	if write.Purge.GetName() == "" {
+		client.sendWrite(write, deadline, done)
+		return
+	}
+	runs := &namedRuns{cluster: cluster, activeCount: 1 + drawElement(cluster.random, 1, 3), done: done}
+	for range runs.activeCount - 1 {
+		rerun, other := proto.CloneOf(write), drawElement(cluster.random, cluster.clients...)
+		if rerun.Purge.RequiresClaim = cluster.random.IntN(2) == 0; rerun.Purge.RequiresClaim {
+			rerun.Cutoff = 0
+		}
+		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, time.Second), func() {
+			other.sendWrite(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
+		})
+	}
+	client.sendWrite(write, deadline, runs.handleResponse)
+}
+
+func (runs *namedRuns) handleResponse(response *pb.Response) {
+	cluster, actual := runs.cluster, response.Write
+	runs.activeCount--
+	cluster.countOutcome("named run", response.Error)
+	if response.Error != nil {
+		if runs.failure == nil || rankFailure(response.Error) > rankFailure(runs.failure) {
+			runs.failure = response.Error
+		}
+		if runs.activeCount == 0 && runs.result == nil {
+			runs.done(&pb.Response{Error: runs.failure})
+		}
+		return
+	}
+	if !actual.AlreadyRun {
+		runs.ownResultCount++
+	}
+	if runs.result == nil {
+		runs.result = actual
+		runs.done(response)
+		cluster.checkReceipt(actual)
+	}
+	if actual.PurgeId != runs.result.PurgeId || actual.Cutoff != runs.result.Cutoff || runs.ownResultCount > 1 {
+		cluster.reportFailure("two runs of a named purge got the results %v and %v", runs.result, actual)
+	}
+}
+
+// rankFailure is the higher, the less failure excludes that the write was applied.
+func rankFailure(failure *pb.Error) int {
+	switch failure.Code {
+	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+		return 0
+	case pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
+		return 2
+	default:
+		return 1
+	}
+}
+
+// checkReceipt requires that the directory holds the receipt of an acknowledged purge after WaitForReceipts.
+func (cluster *cluster) checkReceipt(expected *pb.WriteResponse) {
+	running := cluster.listRunning()
+	if len(running) == 0 {
+		return
+	}
+	gateway := drawElement(cluster.random, running...).node
+	compareReceipt := func(actual *shardpb.Receipt, failure *pb.Error) {
+		if cluster.countOutcome("receipt", failure); failure == nil && actual.GetCutoff() != expected.Cutoff {
+			cluster.reportFailure("after WaitForReceipts, the purge %v has the receipt %v", expected, actual)
+		}
+	}
+	gateway.Loop.Post(func() {
+		gateway.Coordinator.WaitForReceipts(func(failure *pb.Error) {
+			if failure == nil {
+				gateway.Purges.FindReceipt(expected.PurgeId, compareReceipt)
+			}
+		})
+	})
+}
