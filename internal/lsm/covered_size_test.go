@@ -85,7 +85,8 @@ func TestSizeOfALargePurgeIsEstimatedFromFewBlocks(t *testing.T) {
 				expected := shard.countCoveredBytes(cutoff, keyspan.Span{})
 				readCount = 0
 				actual := shard.estimateCoveredBytes(cutoff, 2*expected+1, keyspan.Span{})
-				t.Logf("%d channels, %d%% covered: %d bytes, estimated as %d with %d reads", channelCount, percentage, expected, actual, readCount)
+				t.Logf("%d channels, %d%% covered: %d bytes, estimated as %d with %d reads",
+					channelCount, percentage, expected, actual, readCount)
 				require.InDelta(t, expected, actual, float64(expected)/4)
 				require.Less(t, readCount, 2*maxSampledBlockCount)
 			}

@@ -188,7 +188,8 @@ func (generator *generator) writeEveryKind(round int) {
 		request.Id = &pb.RequestId{ClientId: uint64(round), Sequence: uint64(index + 1), Timestamp: uint64(time.Now().UnixNano())}
 		request.LowestUnansweredSequence = 1
 		response := requireValue(generator.keyValue.Write(context.Background(), request))
-		generator.expected.Writes = append(generator.expected.Writes, write{requireValue(request.MarshalVT()), requireValue(response.MarshalVT())})
+		generator.expected.Writes = append(generator.expected.Writes,
+			write{requireValue(request.MarshalVT()), requireValue(response.MarshalVT())})
 		generator.recordCommit(map[string]any{"commit_timestamp": fmt.Sprint(response.CommitTimestamp), "purge_id": response.PurgeId})
 	}
 	// A second application of one of the writes above would replace or remove these rows.
