@@ -17,5 +17,8 @@ func (group *Group) GetLastSequence() uint64 {
 	return 0
 }
 
-// GetSyncedSequence returns the number of the last durable batch.
-func (log *Log) GetSyncedSequence() uint64 { return log.syncedSequence }
+// Progress changes with each appended entry and each completed sync.
+type Progress struct{ AppendedCount, SyncedSequence uint64 }
+
+// GetProgress returns the number of appended entries, and that of the last durable batch.
+func (log *Log) GetProgress() Progress { return Progress{log.stats.AppendedCount, log.syncedSequence} }

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
@@ -74,13 +75,13 @@ func (cluster *cluster) observeReplication(observed *machine) {
 	store, id := observed.node.Store, observed.id
 	copies := slices.DeleteFunc(slices.Clone(cluster.replication.copies), func(local *durableCopy) bool { return local.node != id || local.isRetired })
 	var replicas []*replica.Replica
-	var inspectedSequence uint64
+	var inspectedProgress raftlog.Progress
 	observeStep := func(isCycleEnd bool) {
-		syncedSequence := store.GetSyncedSequence()
-		if !isCycleEnd && syncedSequence == inspectedSequence {
+		progress := store.GetLogProgress()
+		if !isCycleEnd && progress == inspectedProgress {
 			return
 		}
-		inspectedSequence, replicas = syncedSequence, store.AppendReplicas(replicas[:0])
+		inspectedProgress, replicas = progress, store.AppendReplicas(replicas[:0])
 		hasLostCopy := false
 		for _, running := range replicas {
 			index := slices.IndexFunc(copies, func(local *durableCopy) bool { return local.shard.id == running.GetShardID() })
@@ -89,7 +90,7 @@ func (cluster *cluster) observeReplication(observed *machine) {
 			} else if local := copies[index]; local.replica != running || local.hasSplit() {
 				copies[index], hasLostCopy = cluster.replaceCopy(local, running), true
 			}
-			copies[index].recordSync(syncedSequence)
+			copies[index].recordSync(progress.SyncedSequence)
 			cluster.inspectCopy(observed, copies[index])
 		}
 		if len(copies) > len(replicas) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
@@ -18,5 +19,5 @@ func (store *Store) AppendReplicas(replicas []*replica.Replica) []*replica.Repli
 // HasShardFiles reports whether the node holds shard id, even if its replica is stopped.
 func (store *Store) HasShardFiles(id identity.ShardID) bool { return store.shardsByID[id] != nil }
 
-// GetSyncedSequence returns the number of the last durable log batch.
-func (store *Store) GetSyncedSequence() uint64 { return store.log.GetSyncedSequence() }
+// GetLogProgress returns the progress of the node's log.
+func (store *Store) GetLogProgress() raftlog.Progress { return store.log.GetProgress() }
