@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"time"
 
@@ -12,20 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
-)
-
-// forwardingDelay is the age at which a call lets a follower forward it to the leader that the
-// follower names, if the client cannot reach that leader. The cluster has replaced a failed leader
-// by then, so only the client's own path is broken. A call never waits for an election on a node.
-const forwardingDelay = time.Second
-
-type operation uint8
-
-const (
-	operationWrite operation = iota
-	operationGet
-	operationScan
-	operationGetTimestamp
 )
 
 // writeID is the part of a request ID that differs between the writes of one client.
@@ -42,22 +27,15 @@ type call struct {
 	done   func(*pb.Response, error)
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
-	// span is the span of a scan. For other operations only Start is set, to the key to route by.
-	span      keyspan.Span
-	operation operation
-	isReverse bool
 	// avoidsLeader sends the call to a follower.
 	avoidsLeader bool
 	// isDirect is the flag of the current attempt.
 	isDirect     bool
 	timeoutCount uint8
-	replicaNode  identity.NodeID
-	// namedLeader is the leader that the last failure named, or zero.
-	namedLeader identity.NodeID
-	id          writeID
-	cutoff      Timestamp
-	retry       routing.Retry
-	startTime   time.Duration
+	id           writeID
+	cutoff       Timestamp
+	retry        routing.Call
+	startTime    time.Duration
 	// attemptTime is when the current attempt began or, for a delayed call, when the next one is due.
 	attemptTime time.Duration
 }
@@ -78,20 +56,10 @@ func (client *Client) newCall(ctx context.Context, request *pb.Request, span key
 	_, _ = request.MarshalToSizedBufferVT(payload) // It cannot fail on a buffer of its size.
 	bounds := append(append(payload[size:], span.Start...), span.End...)
 	now := client.getTime()
-	call := &call{
+	return &call{
 		client: client, ctx: ctx, payload: payload, startTime: now, attemptTime: now,
-		span: keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]},
-	}
-	switch {
-	case request.Get != nil:
-		call.operation, call.replicaNode = operationGet, identity.NodeID(request.Get.ReplicaNodeId)
-	case request.Scan != nil:
-		call.operation, call.replicaNode = operationScan, identity.NodeID(request.Scan.ReplicaNodeId)
-		call.isReverse = request.Scan.Reverse
-	case request.GetTimestamp != nil:
-		call.operation = operationGetTimestamp
-	}
-	return call, nil
+		retry: routing.MakeCall(request, keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]}),
+	}, nil
 }
 
 func (client *Client) releasePending(size int) {
@@ -109,7 +77,7 @@ func (client *Client) issueIDs(calls []*call) {
 	client.sequenceMutex.Lock()
 	defer client.sequenceMutex.Unlock()
 	for _, call := range calls {
-		if call.operation == operationWrite && call.id.sequence == 0 {
+		if call.retry.Operation == routing.OperationWrite && call.id.sequence == 0 {
 			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
 			call.id.timestamp = timestamp
 		}
@@ -126,12 +94,7 @@ func (call *call) releaseID() {
 }
 
 // findSegment returns the route that the call needs first. The caller holds routeMutex.
-func (call *call) findSegment() routing.Segment {
-	if call.operation == operationScan {
-		return call.client.routes.FindEdge(call.span, call.isReverse)
-	}
-	return call.client.routes.FindSegment(call.span.Start)
-}
+func (call *call) findSegment() routing.Segment { return call.retry.FindSegment(call.client.routes) }
 
 func (call *call) findRoute() *pb.Route {
 	call.client.routeMutex.RLock()
@@ -161,62 +124,44 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	client := call.client
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
-	segment := call.findSegment()
-	leader := identity.NodeID(segment.Route.GetLeaderNodeId())
-	node := call.retry.SelectNode(segment.Route, func(node identity.NodeID) bool {
-		connection := client.connections[node]
-		if node == leader {
-			return !call.avoidsLeader && connection.isUp()
-		}
-		return connection.isResponsive(call.attemptTime)
-	})
-	if named := client.connections[call.replicaNode]; named.isUp() {
-		return named, false
+	node, isDirect := call.retry.SelectTarget(call.findSegment(), call, call.attemptTime-call.startTime, call.avoidsLeader)
+	return client.connections[node], isDirect
+}
+
+// GetSilence implements routing.Connections. The caller holds routeMutex.
+func (call *call) GetSilence(node identity.NodeID) (silence time.Duration, isUp bool) {
+	connection := call.client.connections[node]
+	if !connection.isUp() {
+		return 0, false
 	}
-	if node == 0 {
-		if slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool {
-			return client.connections[replica.GetNode()].isUp()
-		}) {
-			return nil, false // The replicas are slow, and forwarding would only add to their load.
-		}
-		return client.findResponsiveConnection(nil, 0), false
+	return connection.getSilence(call.attemptTime), true
+}
+
+// FindResponsiveNode implements routing.Connections. The caller holds routeMutex.
+func (call *call) FindResponsiveNode() identity.NodeID {
+	if connection := call.client.findResponsiveConnection(nil, 0); connection != nil {
+		return connection.node
 	}
-	direct := client.connections[leader]
-	isForwarded := node != leader && leader != 0 && leader == call.namedLeader && call.attemptTime-call.startTime > forwardingDelay &&
-		(!direct.isUp() || direct.getSilence(call.attemptTime) > attemptTimeout)
-	isLocal := call.operation != operationGetTimestamp && call.replicaNode == 0 &&
-		(call.operation != operationScan || segment.Span.Equal(call.span))
-	return client.connections[node], isLocal && !isForwarded
+	return 0
 }
 
 // handleResponse does not retain response, nor does call.done.
 func (call *call) handleResponse(response *pb.Response) {
-	hasResult := [...]bool{
-		operationWrite: response.Write != nil, operationGet: response.Get != nil,
-		operationScan: response.Scan != nil, operationGetTimestamp: response.GetTimestamp != nil,
-	}
-	switch {
-	case response.Error != nil:
-		failure := response.Error
+	if failure := call.retry.ReadResponse(response); failure != nil {
 		call.client.updateRoutes(failure.Routes)
-		if call.namedLeader = 0; len(failure.Routes) > 0 {
-			call.namedLeader = identity.NodeID(failure.Routes[0].LeaderNodeId)
-		}
 		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
-	case hasResult[call.operation]:
-		if call.retry.GetLastFailure() != nil {
-			call.client.monitor.recordRecovery(call.retry.GetRoute())
-		}
-		call.finish(response, nil)
-	default:
-		call.handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "response has neither an error nor the operation's result"))
+		return
 	}
+	if call.retry.GetLastFailure() != nil {
+		call.client.monitor.recordRecovery(call.retry.GetRoute())
+	}
+	call.finish(response, nil)
 }
 
 // handleFailure retries or ends the call after a failed attempt.
 func (call *call) handleFailure(failure *pb.Error) {
-	isRetryable := call.retry.RecordFailure(failure)
-	if failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED && call.operation == operationWrite {
+	isRetryable, needsNewID := call.retry.HandleFailure(failure)
+	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
 	} else if !isRetryable {
 		call.fail(nil)
@@ -257,7 +202,7 @@ func (call *call) fail(cause error) {
 	if call.retry.GetLastFailure() == nil {
 		call.retry.RecordFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not sent"))
 	}
-	call.finish(nil, convertError(call.retry.GetFinalError(call.operation == operationWrite), cause))
+	call.finish(nil, convertError(call.retry.GetFinalError(call.retry.Operation == routing.OperationWrite), cause))
 }
 
 func (call *call) finish(response *pb.Response, err error) {

@@ -22,10 +22,10 @@ const (
 	minPassInterval = time.Millisecond
 	// stallTimeout is the age at which an attempt makes the client ask other nodes for the leader.
 	// The attempt is repeated only if they name another one, so a slow leader gets no duplicates.
-	stallTimeout = 150 * time.Millisecond
+	stallTimeout = routing.StallTimeout
 	// attemptTimeout is the age at which an attempt on a silent node is repeated regardless. It
 	// doubles each time. A node that answers other calls is busy, and gets busyTimeout more.
-	attemptTimeout = 3 * time.Second
+	attemptTimeout = routing.AttemptTimeout
 	busyTimeout    = 12 * time.Second
 	// maxRouteChecks limits the stalled attempts per node whose routes a sweep looks up, unless a
 	// route has changed. Under overload every attempt is stalled, and the oldest ones name the
@@ -239,7 +239,7 @@ func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCa
 			case age >= attemptTimeout<<call.timeoutCount+routing.GetTransferTime(len(call.payload))+extraTimeout:
 				call.timeoutCount = min(call.timeoutCount+1, 4)
 				return errAttemptTimeout
-			case age < stallTimeout || call.replicaNode != 0 || call.avoidsLeader || (checkCount >= maxRouteChecks && !hasNewRoutes):
+			case age < stallTimeout || call.retry.ReplicaNode != 0 || call.avoidsLeader || (checkCount >= maxRouteChecks && !hasNewRoutes):
 				return nil
 			}
 			err := monitor.checkLeader(call, connection.node, now)
