@@ -38,7 +38,7 @@ type bounds struct {
 	maxTerm    uint64
 	// hasOnlyRecoveries omits ordinary elections.
 	hasOnlyRecoveries bool
-	// hasFixedRoles lets only replica 1 campaign, and damages only replicas 1 and 2.
+	// hasFixedRoles lets only replica 1 campaign, and damages only replicas 1 and 2, once each.
 	hasFixedRoles bool
 	// hasLearner adds a learner that replaces the last voter.
 	hasLearner bool
@@ -288,7 +288,8 @@ func visitDamageSteps(self host, visit stepVisitor) {
 			damagedCount++
 		}
 	}
-	if damagedCount > model.voterCount/2 && !model.damagesMajority || model.hasFixedRoles && self.index != 1 && self.index != 2 {
+	isExempt := model.hasFixedRoles && (self.index != 1 && self.index != 2 || self.incarnationCount > 0)
+	if isExempt || damagedCount > model.voterCount/2 && !model.damagesMajority {
 		return
 	}
 	if self.formerDisk.term != 0 {
