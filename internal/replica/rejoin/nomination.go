@@ -44,12 +44,16 @@ func (machine *Machine) handlePermit(permit Permit) {
 	}
 }
 
-// isPermitted reports whether the permit lists every voter, and each that it does not exclude has replied
-// with the listed incarnation.
+// isPermitted reports whether every voter is excluded by the permit, or has replied with the listed incarnation.
+// The latter must be a quorum by themselves: the operator has not checked the disk of a voter that returns.
 func (machine *Machine) isPermitted(voters *pb.ShardDescriptor, statuses []Status) bool {
-	return !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
-		listed, status := findParticipant(machine.permit, member.GetReplicaID()), findStatus(statuses, member.GetReplicaID())
-		return member.IsVoter() && (listed == nil || listed.Incarnation != 0 && (status == nil || status.Incarnation != listed.Incarnation))
+	isAsListed := func(id identity.ReplicaID) bool {
+		listed, status := findParticipant(machine.permit, id), findStatus(statuses, id)
+		return listed != nil && status != nil && status.Incarnation == listed.Incarnation
+	}
+	return voters.HasQuorum(isAsListed) && !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
+		listed := findParticipant(machine.permit, member.GetReplicaID())
+		return member.IsVoter() && (listed == nil || listed.Incarnation != 0 && !isAsListed(listed.ID))
 	})
 }
 
