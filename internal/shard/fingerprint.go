@@ -31,6 +31,9 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 	if precondition := request.Precondition; precondition != nil {
 		sums.operations += hashOperation('c', xxhash.Sum64(precondition.Key), precondition.IfTimestamp)
 	}
+	if match := request.Precondition.GetIfNotPurged(); match != nil {
+		sums.operations += hashOperation('m', match.VersionTimestamp, match.CommittedAfter)
+	}
 	if name := request.Purge.GetName(); name != "" {
 		sums.operations += hashOperation('n', xxhash.Sum64String(name), 0)
 	}

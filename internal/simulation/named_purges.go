@@ -2,21 +2,25 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
 // callsPerNamedPurge is the mean number of other calls between two named purges.
-const callsPerNamedPurge = 25
+const callsPerNamedPurge = 15
 
 // scheduleNamedPurges issues named batches. Whoever first learns of one's commit, from an answer or
-// from a read, deletes one of its puts, which the checker requires to be ordered after it.
+// from a read, deletes its first key, which the checker requires to be ordered after it.
 func (cluster *cluster) scheduleNamedPurges() {
 	cluster.world.Schedule(drawInterval(cluster.random, callsPerNamedPurge*cluster.callInterval), func() {
 		if !cluster.isFaultPhase() {
@@ -31,6 +35,9 @@ func (cluster *cluster) scheduleNamedPurges() {
 		if len(write.RangeDeletes) == 0 {
 			write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(cluster.drawKey()))}
 		}
+		if len(write.Mutations) > 0 && cluster.random.IntN(2) == 0 {
+			cluster.injectFaultAtDecision(write)
+		}
 		cluster.pollBatch(write, 4)
 		drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
 			if failure == nil {
@@ -40,12 +47,33 @@ func (cluster *cluster) scheduleNamedPurges() {
 	})
 }
 
-// pollBatch reads a key of write up to attemptCount times, until it has the write's value.
+// injectFaultAtDecision starts a fault on the leader of write's first mutation when another node commits write.
+func (cluster *cluster) injectFaultAtDecision(write *pb.WriteRequest) {
+	isInjected := false
+	isCommitted := func(pending *shard.PendingWrite) bool {
+		return pending.CommitTimestamp != 0 && pending.Request.Purge.GetName() == write.Purge.Name
+	}
+	for _, home := range cluster.listRunning() {
+		routes := home.node.Routes
+		home.node.Store.Subscribe(store.Observer{OnLeaderState: func(_ identity.ShardID, state *shard.State) {
+			if isInjected || !slices.ContainsFunc(state.Pending, isCommitted) {
+				return
+			}
+			isInjected = true
+			leaderID := identity.NodeID(routes.Find(write.Mutations[0].Key).GetLeaderNodeId())
+			if participant := cluster.findMachine(leaderID); participant != nil && participant != home {
+				cluster.world.Schedule(time.Nanosecond, func() { cluster.injectFault(participant) })
+			}
+		}})
+	}
+}
+
+// pollBatch reads a key of write other than the first, up to attemptCount times, until it has the write's value.
 func (cluster *cluster) pollBatch(write *pb.WriteRequest, attemptCount int) {
 	if len(write.Mutations) < 2 || attemptCount == 0 {
 		return
 	}
-	mutation := drawElement(cluster.random, write.Mutations...)
+	mutation := drawElement(cluster.random, write.Mutations[1:]...)
 	cluster.world.Schedule(drawDuration(cluster.random, 2*time.Millisecond, 50*time.Millisecond), func() {
 		if !cluster.isFaultPhase() {
 			return
@@ -67,7 +95,7 @@ func (cluster *cluster) deleteFromBatch(write *pb.WriteRequest) {
 	if len(write.Mutations) == 0 || !cluster.isFaultPhase() {
 		return
 	}
-	key := drawElement(cluster.random, write.Mutations...).Key
+	key := write.Mutations[0].Key
 	deletion := &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.FromKey(key))}}
 	if cluster.random.IntN(3) == 0 {
 		deletion = &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Delete: true}}}
@@ -100,7 +128,7 @@ func (client *client) sendWithReruns(write *pb.WriteRequest, deadline time.Durat
 		if rerun.Purge.RequiresClaim = cluster.random.IntN(2) == 0; rerun.Purge.RequiresClaim {
 			rerun.Cutoff = 0
 		}
-		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, time.Second), func() {
+		cluster.world.Schedule(drawDuration(cluster.random, 3*time.Millisecond, time.Second), func() {
 			other.sendWrite(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
 		})
 	}
