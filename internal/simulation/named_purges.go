@@ -38,7 +38,6 @@ func (cluster *cluster) scheduleNamedPurges() {
 		if len(write.Mutations) > 0 && cluster.random.IntN(2) == 0 {
 			cluster.injectFaultAtDecision(write)
 		}
-		cluster.pollBatch(write, 4)
 		drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
 			if failure == nil {
 				cluster.deleteFromBatch(write)
@@ -47,7 +46,8 @@ func (cluster *cluster) scheduleNamedPurges() {
 	})
 }
 
-// injectFaultAtDecision starts a fault on the leader of write's first mutation when another node commits write.
+// injectFaultAtDecision starts a fault on the leader of write's first mutation when another node commits write,
+// and reads that node's part.
 func (cluster *cluster) injectFaultAtDecision(write *pb.WriteRequest) {
 	isInjected := false
 	isCommitted := func(pending *shard.PendingWrite) bool {
@@ -60,6 +60,9 @@ func (cluster *cluster) injectFaultAtDecision(write *pb.WriteRequest) {
 				return
 			}
 			isInjected = true
+			if part := shardpb.ClipWrite(write, state.Descriptor.GetKeySpan()); len(part.GetMutations()) > 0 {
+				cluster.world.Schedule(time.Nanosecond, func() { cluster.readFromBatch(write, part.Mutations[0]) })
+			}
 			leaderID := identity.NodeID(routes.Find(write.Mutations[0].Key).GetLeaderNodeId())
 			if participant := cluster.findMachine(leaderID); participant != nil && participant != home {
 				cluster.world.Schedule(time.Nanosecond, func() { cluster.injectFault(participant) })
@@ -68,26 +71,15 @@ func (cluster *cluster) injectFaultAtDecision(write *pb.WriteRequest) {
 	}
 }
 
-// pollBatch reads a key of write other than the first, up to attemptCount times, until it has the write's value.
-func (cluster *cluster) pollBatch(write *pb.WriteRequest, attemptCount int) {
-	if len(write.Mutations) < 2 || attemptCount == 0 {
-		return
-	}
-	mutation := drawElement(cluster.random, write.Mutations[1:]...)
-	cluster.world.Schedule(drawDuration(cluster.random, 2*time.Millisecond, 50*time.Millisecond), func() {
-		if !cluster.isFaultPhase() {
+func (cluster *cluster) readFromBatch(write *pb.WriteRequest, mutation *pb.Mutation) {
+	cluster.clients[0].runRead(&pb.Request{Get: &pb.GetRequest{Key: mutation.Key}}, func(failure *pb.Error) {
+		if failure != nil {
 			return
 		}
-		cluster.clients[0].runRead(&pb.Request{Get: &pb.GetRequest{Key: mutation.Key}}, func(failure *pb.Error) {
-			if failure != nil {
-				return
-			}
-			if rows := cluster.history.reads[len(cluster.history.reads)-1].Rows; len(rows) > 0 && rows[0].Value == checker.HashValue(mutation.Value) {
-				cluster.deleteFromBatch(write)
-			} else {
-				cluster.pollBatch(write, attemptCount-1)
-			}
-		})
+		rows := cluster.history.reads[len(cluster.history.reads)-1].Rows
+		if len(rows) > 0 && rows[0].Value == checker.HashValue(mutation.Value) {
+			cluster.deleteFromBatch(write)
+		}
 	})
 }
 
