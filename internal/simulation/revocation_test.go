@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+func (scenario *scenario) runOnGate(gateway *machine, operation func(*access.Gate, func(*pb.Error))) *pb.Error {
+	return scenario.waitForCall(func(done func(*pb.Error)) { gateway.process.Post(func() { operation(gateway.node.Access, done) }) })
+}
+
+func (scenario *scenario) newUserClient() *client {
+	created := scenario.newClient(true, time.Minute)
+	created.user = &user{name: "tenant", values: map[checker.ValueHash]bool{}}
+	scenario.users = append(scenario.users, created.user)
+	require.Nil(scenario.t, scenario.runOnGate(scenario.machines[0], created.user.grantRole))
+	require.Nil(scenario.t, scenario.runOnGate(scenario.machines[0], (*access.Gate).WaitForRoles))
+	return created
+}
+
+// requireNoCommitAfterRevocation sends write once, runs interrupt, and revokes the user while the write is undecided.
+func (scenario *scenario) requireNoCommitAfterRevocation(target *machine, write *pb.WriteRequest, interrupt func()) {
+	tenant := scenario.newUserClient()
+	record := &checker.Write{StartTime: scenario.getTime(), EndTime: scenario.getTime()}
+	for _, mutation := range write.Mutations {
+		record.Mutations = append(record.Mutations, checker.Mutation{Key: string(mutation.Key), Value: checker.HashValue(mutation.Value)})
+	}
+	scenario.history.writes = append(scenario.history.writes, record)
+	tenant.sendAttempt(target, &pb.Request{Write: write}, func(*pb.Response) {})
+	scenario.runFor(20 * time.Millisecond)
+	interrupt()
+	require.Nil(scenario.t, scenario.runOnGate(scenario.listRunning()[0], tenant.user.revokeRole))
+	scenario.recordRevocation(tenant.user)
+	scenario.runFor(40 * time.Second)
+	require.NotZero(scenario.t, tenant.user.lastTimestamp)
+	require.Nil(scenario.t, scenario.tryScan())
+}
+
+func TestRevocationRefusesDelayedForwardedWrite(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		defer scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if decodeShardRequest(channel, payload).GetPrincipal() != "" {
+				return 30 * time.Second, false
+			}
+			return 0, false
+		})()
+		scenario.requireNoCommitAfterRevocation(scenario.listVoters()[1], scenario.makePut(1), func() { scenario.runFor(15 * time.Second) })
+	})
+}
+
+func TestRevocationWaitsForProposedWrite(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		const valueBytes = 3000
+		defer scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if channel == transport.ChannelReplica && len(payload) > valueBytes {
+				return 400 * time.Millisecond, false
+			}
+			return 0, false
+		})()
+		write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(1), Value: scenario.drawPadding(valueBytes)}}}
+		scenario.requireNoCommitAfterRevocation(scenario.listVoters()[0], write, func() {})
+	})
+}
+
+func TestRevocationWaitsForCrossShardWriteOfAnEarlierLeader(t *testing.T) {
+	runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+		releaseTime := forever
+		scenario.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+			return scenario.getTime() >= releaseTime || decodeShardRequest(channel, payload).GetCommand() == nil
+		})
+		scenario.transferLeader(firstShard, scenario.machines[0])
+		scenario.transferLeader(firstShard+1, scenario.machines[4])
+		write := scenario.makePut(1)
+		write.Mutations, write.HomePosition = append(write.Mutations, scenario.makePut(9).Mutations...), 1
+		scenario.requireNoCommitAfterRevocation(scenario.machines[0], write, func() {
+			scenario.machines[0].kill(time.Millisecond)
+			releaseTime = scenario.getTime() + 900*time.Millisecond
+		})
+	})
+}
+
+func TestRestartedNodeDoesNotTrustItsStoredRoles(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		tenant, restarted := scenario.newUserClient(), scenario.machines[4]
+		scenario.runFor(time.Second)
+		restarted.kill(forever)
+		require.ErrorContains(scenario.t, scenario.runOnGate(scenario.machines[0], tenant.user.revokeRole), "nodes [5]")
+		restarted.scheduleStart(0)
+		scenario.runUntil(func() bool { return restarted.node != nil }, time.Second)
+		request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey(makeKey(1)))}}}
+		require.NotNil(scenario.t, scenario.runOnGate(restarted, func(gate *access.Gate, done func(*pb.Error)) {
+			gate.Serve(tenant.user.name, request, func(response *pb.Response) { done(response.Error) },
+				func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
+		}))
+	})
+}
