@@ -67,12 +67,13 @@ func TestSecureNodeAtAnAddressWithAZone(t *testing.T) {
 	runner.requireExit(exitSuccess, "cert", "create-ca")
 	runner.requireExit(exitSuccess, "cert", "create-node", "[::1%lo]")
 	runner.requireExit(exitSuccess, "cert", "create-client", "admin")
-	localtest.StartCluster(t, local.Options{NodeCount: 1, CertsDirectory: directory, ConfigureProcess: func(node *local.Node, process *local.Process) {
+	useAddress := func(node *local.Node, process *local.Process) {
 		for index, argument := range process.Arguments {
 			process.Arguments[index] = strings.ReplaceAll(argument, node.Address, address)
 		}
 		node.Address = address
-	}})
+	}
+	localtest.StartCluster(t, local.Options{NodeCount: 1, CertsDirectory: directory, ConfigureProcess: useAddress})
 	runner.requireExit(exitSuccess, "put", "key", "value")
 	runner.requireExit(exitSuccess, "status")
 }

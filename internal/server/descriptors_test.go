@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,11 +27,12 @@ func TestIdleClientsLeaveDescriptorsForFilesAndPeers(t *testing.T) {
 	_, err := fleet.SplitShard(t.Context(), &pb.SplitShardRequest{Key: []byte("a")})
 	require.NoError(t, err)
 
-	servedCount := 0
+	servedCount, deadline := 0, time.Now().Add(time.Minute)
 	for index := range 2 * clientCount {
 		socket, err := net.Dial("tcp", node.Address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
+		require.NoError(t, socket.SetDeadline(deadline))
 		if index%2 == 0 {
 			continue // This connection never sends a byte.
 		}

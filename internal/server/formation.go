@@ -45,8 +45,10 @@ func (service *formationService) Probe(_ context.Context, request *pb.ProbeReque
 		}
 	}
 	config, stored := &server.config, server.identity.Load()
-	response := &pb.ProbeResponse{Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone, JoinAddresses: config.JoinAddresses,
-		ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID), ProtocolVersion: transport.ProtocolVersion}
+	response := &pb.ProbeResponse{
+		Token: stored.Token, Address: config.AdvertiseAddress, Zone: config.Zone, JoinAddresses: config.JoinAddresses,
+		ClusterId: uint64(stored.ClusterID), Founding: stored.Founding, NodeId: uint32(stored.NodeID), ProtocolVersion: transport.ProtocolVersion,
+	}
 	if stored.ClusterID == 0 {
 		if request.MemberAddress != "" {
 			server.contacts.addAddress(request.MemberAddress)

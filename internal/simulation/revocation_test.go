@@ -82,6 +82,7 @@ func TestRevocationWaitsForCrossShardWriteOfAnEarlierLeader(t *testing.T) {
 		write := scenario.makePut(1)
 		write.Mutations, write.HomePosition = append(write.Mutations, scenario.makePut(9).Mutations...), 1
 		scenario.requireNoCommitAfterRevocation(scenario.machines[0], write, func() {
+			scenario.transferLeader(firstShard, scenario.machines[1])
 			scenario.machines[0].kill(time.Millisecond)
 			releaseTime = scenario.getTime() + 900*time.Millisecond
 		})
