@@ -22,6 +22,8 @@ type Inspection struct {
 	Term, CommitIndex, SyncedIndex, LastIndex, LastTerm uint64
 	// IsVerified is set if the replica may vote and confirm reads.
 	IsLeader, IsVerified bool
+	// HasUnappliedChange is set while the log holds a split or membership change that is not applied.
+	HasUnappliedChange bool
 }
 
 // Inspect returns the replica's state, also after Close. It does not allocate.
@@ -30,7 +32,8 @@ func (replica *Replica) Inspect() Inspection {
 		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
 		Term: replica.hardState.Term, CommitIndex: replica.hardState.Commit,
 		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.getLastIndex(), LastTerm: replica.GetLogTerm(replica.getLastIndex()),
-		IsLeader: replica.IsLeader(), IsVerified: replica.rejoin.IsCurrent(),
+		HasUnappliedChange: len(replica.descriptorChangeIndexes) > 0,
+		IsLeader:           replica.IsLeader(), IsVerified: replica.rejoin.IsCurrent(),
 	}
 }
 
@@ -50,4 +53,12 @@ func (replica *Replica) ListVoterSets() (incoming, outgoing []uint64) {
 func ClassifyMessage(payload []byte) (shardID identity.ShardID, messageType uint64) {
 	message, _ := DecodeMessage(payload)
 	return message.Shard, uint64(message.Kind)<<8 | uint64(message.Raft.GetType())
+}
+
+// InspectAppend returns the term and the commit index of an encoded message with entries, or zeros.
+func InspectAppend(payload []byte) (shardID identity.ShardID, term, commitIndex uint64) {
+	if message, _ := DecodeMessage(payload); len(message.Raft.GetEntries()) > 0 {
+		return message.Shard, message.Raft.GetTerm(), message.Raft.GetCommit()
+	}
+	return 0, 0, 0
 }

@@ -73,12 +73,14 @@ func injectOldDisk(target *machine, duration time.Duration) {
 	if target.backup == nil || cluster.random.IntN(2) == 0 {
 		target.backup = target.copyDisk()
 	}
-	backup := target.backup
+	backup, replayMessages := target.backup, recordMessages(target, drawElement(cluster.random, 0, duration))
 	cluster.scheduleDamage(duration, func() {
 		if target.backup == backup {
 			cluster.printEvent("node %d returns to an old copy of its disk", target.id)
 			cluster.counts["old disks restored"]++
-			target.stopRandomly(drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond))
+			delay := drawDuration(cluster.random, time.Millisecond, 300*time.Millisecond)
+			target.stopRandomly(delay)
+			replayMessages(delay)
 			target.disk, target.isRolledBack = backup.Clone(), true
 			// A rollback loses data only if the replicas that still have it are unreachable.
 			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)

@@ -65,3 +65,44 @@ func injectDelayedMessages(target *machine, duration time.Duration) {
 		return max(min(endTime, cluster.faultsEnd)-cluster.getTime(), 0), false
 	}))
 }
+
+// dropReplicaMessages drops, for duration, the messages of the shards from firstShard on to the nodes for which isAffected holds.
+func (cluster *cluster) dropReplicaMessages(duration time.Duration, firstShard identity.ShardID, isAffected func(identity.NodeID) bool) {
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(
+		func(_, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if channel != transport.ChannelReplica || !isAffected(to) {
+				return 0, false
+			}
+			shard, _ := replica.ClassifyMessage(payload)
+			return 0, shard >= firstShard
+		}))
+}
+
+// injectLaggingReplicas cuts off the data replicas of target, which still hears from the directory.
+func injectLaggingReplicas(target *machine, duration time.Duration) {
+	target.cluster.dropReplicaMessages(duration, identity.DirectoryShardID+1, func(node identity.NodeID) bool { return node == target.id })
+}
+
+// recordMessages records the replica messages that target receives for duration. replay sends them again,
+// at their original intervals, to a node that has forgotten them.
+func recordMessages(target *machine, duration time.Duration) (replay func(delay time.Duration)) {
+	cluster, id, startTime := target.cluster, target.id, target.cluster.getTime()
+	var sends []func(delay time.Duration)
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(
+		func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			if to == id && channel == transport.ChannelReplica {
+				sender := cluster.findMachine(from)
+				process, network, offset := sender.process, sender.transport, cluster.getTime()-startTime
+				sends = append(sends, func(delay time.Duration) {
+					cluster.world.Schedule(delay+offset, func() { process.Post(func() { network.Send(to, channel, payload) }) })
+				})
+			}
+			return 0, false
+		}))
+	return func(delay time.Duration) {
+		cluster.counts["messages replayed to an old disk"] += uint64(len(sends))
+		for _, send := range sends {
+			send(delay)
+		}
+	}
+}

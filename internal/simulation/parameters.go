@@ -48,9 +48,13 @@ type parameters struct {
 	// waitsForErasure extends the run until a purge of every key is reported erased.
 	waitsForErasure bool
 
-	maxFaultDuration, readBurstInterval time.Duration
+	minFaultDuration, maxFaultDuration, readBurstInterval time.Duration
 	// These are the probabilities of a fault right after a new descriptor, and after a replica's change of term or verification.
 	descriptorFaultProbability, electionFaultProbability float64
+	// loggedChangeFaultProbability is that of a fault on a replica that has logged a split or membership change.
+	loggedChangeFaultProbability float64
+	// silencesNewShards drops the messages of every shard that a split creates, until the faults end.
+	silencesNewShards bool
 	// clockRate and timerSalt choose the timeouts; see scaleTimeouts. Zero keeps those of production.
 	clockRate int
 	timerSalt uint64

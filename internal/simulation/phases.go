@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -12,6 +13,11 @@ func (cluster *cluster) runFaultPhase() {
 	cluster.scheduleRepeated(cluster.faultInterval, func() { cluster.injectFault(cluster.drawTarget()) })
 	cluster.scheduleRepeated(cluster.readBurstInterval, func() { cluster.sendReadBurst(cluster.drawKey()) })
 	cluster.scheduleOperatorAction()
+	if cluster.silencesNewShards {
+		firstNewShard := identity.DirectoryShardID + 1 + identity.ShardID(cluster.shardCount)
+		cluster.dropReplicaMessages(cluster.loadDuration, firstNewShard, func(identity.NodeID) bool { return true })
+	}
+	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.checkAppend))
 	if cluster.damagesFinalDisks {
 		cluster.world.Schedule(time.Duration(cluster.random.Int64N(int64(cluster.loadDuration))), func() {
 			for _, machine := range cluster.listRunning() {

@@ -17,12 +17,14 @@ type profile struct {
 }
 
 var profiles = []profile{
-	{"mixed", 20, func(*parameters, *rand.Rand) {}},
-	{"dense", 10, configureDenseFaults},
+	{"mixed", 18, func(*parameters, *rand.Rand) {}},
+	{"dense", 7, configureDenseFaults},
 	{"final-damage", 12, configureFinalDamage},
 	{"rollbacks", 8, configureRollbacks},
 	{"elections", 10, configureElections},
-	{"splits", 10, configureSplits},
+	{"splits", 7, configureSplits},
+	{"lagging-splits", 3, configureLaggingSplits},
+	{"paused-leaders", 3, configurePausedLeaders},
 	{"damage", 6, configureDamage},
 	{"io-errors", 6, configureIOErrors},
 	{"clocks", 5, configureClocks},
@@ -91,6 +93,10 @@ func configureFinalDamage(drawn *parameters, random *rand.Rand) {
 	drawn.removeFaults(Fault.damagesDisk)
 	drawn.addFaults(drawElement(random, FaultDelayedMessages, FaultLossyNetwork), drawElement(random, FaultKill, FaultClusterOutage))
 	drawn.damagesFinalDisks = true
+	if random.IntN(2) == 0 { // Restarted replicas miss a move, and then lose their leader.
+		drawn.faults = []Fault{FaultLaggingReplicas, FaultDroppedMessages, FaultDelayedMessages, FaultKill, FaultPowerLoss}
+		drawn.machineCount, drawn.actions, drawn.loggedChangeFaultProbability = drawElement(random, 6, 7), []action{actionMove}, 0.2
+	}
 }
 
 // configureRollbacks returns disks to recent copies during elections, while old messages are in flight.
@@ -124,6 +130,26 @@ func configureSplits(drawn *parameters, random *rand.Rand) {
 		drawn.keyCount, drawn.maxSplitCount, drawn.actions = 40, 20, []action{actionSplit, actionSplit, actionSplit, actionMove}
 		drawn.historyDuration = max(drawn.historyDuration, 1500*time.Millisecond) // A scan of all shards must end within it.
 	}
+}
+
+// configureLaggingSplits splits with a bare majority, which alone holds the split-off rows. Its members
+// then lag until they need a snapshot or are moved.
+func configureLaggingSplits(drawn *parameters, random *rand.Rand) {
+	configureSplits(drawn, random)
+	drawn.drawIntervals(random, 1500*time.Millisecond, 3*time.Second)
+	drawn.faults = append(slices.Repeat([]Fault{FaultLaggingReplicas}, 5), drawSubset(random, []Fault{FaultKill, FaultExpiredTimeouts})...)
+	drawn.minFaultDuration, drawn.maxFaultDuration = 200*time.Millisecond, 2*time.Second
+	drawn.faultInterval, drawn.clockRate = drawDuration(random, 200*time.Millisecond, 600*time.Millisecond), drawElement(random, 2, 8)
+	drawn.historyDuration, drawn.silencesNewShards, drawn.isSlow = 1500*time.Millisecond, true, false
+	drawn.descriptorFaultProbability, drawn.loggedChangeFaultProbability = 0, drawElement(random, 0.3, 0.7)
+}
+
+// configurePausedLeaders makes busy leaders receive the messages of their own term and of later ones in one cycle.
+func configurePausedLeaders(drawn *parameters, random *rand.Rand) {
+	configureElections(drawn, random)
+	drawn.faults, drawn.actions = []Fault{FaultPause, FaultPause, FaultLossyNetwork, FaultDelayedMessages, FaultDroppedMessages}, nil
+	drawn.minFaultDuration, drawn.maxFaultDuration, drawn.faultInterval = 80*time.Millisecond, 250*time.Millisecond, 70*time.Millisecond
+	drawn.loadDuration, drawn.callInterval, drawn.readBurstInterval, drawn.clockRate = time.Second, 5*time.Millisecond, time.Second, 8
 }
 
 func configureDamage(drawn *parameters, random *rand.Rand) {

@@ -3,11 +3,13 @@ package simulation
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // logPosition names an entry. A log whose last position is at or above that of a committed entry holds that entry.
@@ -150,6 +152,10 @@ func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy) {
 			cluster.injectFaultSoon(observed, cluster.electionFaultProbability)
 		}
 	}
+	if state.HasUnappliedChange && !previous.HasUnappliedChange && !state.IsLeader && previous.Term != 0 &&
+		cluster.random.Float64() < cluster.loggedChangeFaultProbability {
+		cluster.world.Schedule(0, func() { cluster.injectFault(observed) })
+	}
 	if state.IsLeader && (!previous.IsLeader || state.Term != previous.Term) {
 		cluster.checkLeader(local)
 		cluster.injectFaultSoon(observed, 0.1)
@@ -204,6 +210,20 @@ func (cluster *cluster) checkCommittedTerms(local *durableCopy, firstIndex uint6
 				local.node, index, local.shard.id, actual, *expected)
 		}
 	}
+}
+
+// checkAppend is a simenv.Interceptor that checks that an append's commit index was reached by its term.
+// That of a later term may cover other entries at the indexes of the append.
+func (cluster *cluster) checkAppend(from, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+	if channel != transport.ChannelReplica {
+		return 0, false
+	}
+	id, term, index := replica.InspectAppend(payload)
+	if shard := cluster.replication.findShard(id); shard != nil && index < uint64(len(shard.committedTerms)) && shard.committedTerms[index] > term {
+		cluster.reportFailure("late commit index: node %d sent an append of shard %d in term %d with commit index %d, which is of term %d",
+			from, id, term, index, shard.committedTerms[index])
+	}
+	return 0, false
 }
 
 // listVoterSets returns the sorted voters after and before the move in progress. They are equal without one.

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+// call is one request with its retries.
+type call struct {
+	client              *client
+	request             *pb.Request
+	startTime, deadline time.Duration
+	retry               routing.Call
+	// ownsID is set if the client's sequencer has issued the write's request ID.
+	ownsID bool
+	done   func(*pb.Response)
+}
+
+func (client *client) newCall(request *pb.Request, deadline time.Duration, done func(*pb.Response)) *call {
+	span := keyspan.Span{Start: request.Get.GetKey()}
+	switch {
+	case request.Write != nil:
+		span.Start = request.Write.GetHomeKey()
+	case request.Scan != nil:
+		span = keyspan.Span{Start: request.Scan.Span.Start, End: request.Scan.Span.End}
+	case len(request.GetTimestamp.GetSpans()) > 0:
+		span.Start = request.GetTimestamp.Spans[0].Start
+	}
+	return &call{
+		client: client, request: request, startTime: client.cluster.getTime(), deadline: deadline,
+		retry: routing.MakeCall(request, span), done: done,
+	}
+}
+
+// startCall retries request until deadline, unless it is a write without an ID. An error passed to
+// done holds for all attempts.
+func (client *client) startCall(request *pb.Request, deadline time.Duration, done func(*pb.Response)) {
+	client.newCall(request, deadline, done).makeAttempt()
+}
+
+// sendWrite is startCall for a write that gets its request IDs from the client.
+func (client *client) sendWrite(write *pb.WriteRequest, deadline time.Duration, done func(*pb.Response)) {
+	call := client.newCall(&pb.Request{Write: write}, deadline, done)
+	call.issueID()
+	call.makeAttempt()
+}
+
+func (call *call) issueID() {
+	client, write := call.client, call.request.Write
+	call.releaseID()
+	write.Id = &pb.RequestId{ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime().Add(client.clockOffset)))}
+	write.Id.Sequence, write.LowestUnansweredSequence = client.sequencer.Issue()
+	call.ownsID = true
+}
+
+func (call *call) releaseID() {
+	if call.ownsID {
+		call.client.sequencer.Release(call.request.Write.Id.Sequence)
+	}
+}
+
+// GetSilence implements routing.Connections.
+func (client *client) GetSilence(node identity.NodeID) (silence time.Duration, isUp bool) {
+	if since, isWaiting := client.waitingSince[node]; isWaiting {
+		silence = client.cluster.getTime() - since
+	}
+	target := client.cluster.findMachine(node)
+	return silence, target != nil && target.node != nil
+}
+
+// FindResponsiveNode implements routing.Connections.
+func (client *client) FindResponsiveNode() identity.NodeID {
+	cluster := client.cluster
+	for _, index := range cluster.random.Perm(len(cluster.machines)) {
+		if silence, isUp := client.GetSilence(cluster.machines[index].id); isUp && silence < routing.StallTimeout {
+			return cluster.machines[index].id
+		}
+	}
+	return 0
+}
+
+// isRouted reports whether the Go client could send the request. Others go to any node, as from a plain gRPC caller.
+func (call *call) isRouted() bool {
+	write := call.request.Write
+	return call.client.isDirect && (write == nil || write.Id != nil && (write.Cutoff != 0 || len(write.RangeDeletes) == 0))
+}
+
+func (call *call) makeAttempt() {
+	client, cluster := call.client, call.client.cluster
+	if call.request.Direct = false; !call.isRouted() {
+		client.sendAttempt(drawElement(cluster.random, cluster.machines...), call.request, call.handleResponse)
+		return
+	}
+	// The Go client asks both the leader and a follower for a cutoff.
+	avoidsLeader := call.request.GetTimestamp != nil && cluster.random.IntN(2) == 0
+	node, isDirect := call.retry.SelectTarget(call.retry.FindSegment(client.routes), client, cluster.getTime()-call.startTime, avoidsLeader)
+	if node == 0 {
+		cluster.world.Schedule(time.Microsecond, func() { call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute())) })
+		return
+	}
+	if _, isWaiting := client.waitingSince[node]; !isWaiting {
+		client.waitingSince[node] = cluster.getTime()
+	}
+	call.request.Direct = isDirect
+	client.sendAttempt(cluster.findMachine(node), call.request, func(response *pb.Response) {
+		delete(client.waitingSince, node)
+		call.handleResponse(response)
+	})
+}
+
+func (call *call) handleResponse(response *pb.Response) {
+	if failure := call.retry.ReadResponse(response); failure != nil {
+		call.client.routes.UpdateAll(failure.Routes)
+		call.handleFailure(failure)
+		return
+	}
+	call.releaseID()
+	call.done(response)
+}
+
+func (call *call) handleFailure(failure *pb.Error) {
+	cluster, write := call.client.cluster, call.request.Write
+	isRetryable, needsNewID := call.retry.HandleFailure(failure)
+	if !isRetryable || needsNewID && !call.ownsID || cluster.getTime() >= call.deadline || write != nil && write.Id == nil {
+		call.releaseID()
+		call.done(&pb.Response{Error: call.retry.GetFinalError(write != nil)})
+		return
+	}
+	if needsNewID {
+		call.issueID()
+	}
+	var route *pb.Route
+	if call.isRouted() {
+		route = call.retry.FindSegment(call.client.routes).Route
+	}
+	cluster.counts["client retries"]++
+	// Retries are less frequent than the Go client's, because they would dominate the cost of a run.
+	cluster.world.Schedule(8*call.retry.GetBackoff(route, cluster.random.Float64()), call.makeAttempt)
+}
