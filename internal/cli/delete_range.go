@@ -154,8 +154,10 @@ func (app *app) wereSpansEmpty(ctx context.Context, cluster *client.Client, span
 	ctx, cancel := app.newRequestContext(ctx)
 	defer cancel()
 	for _, span := range spans {
-		for range cluster.Scan(ctx, span, client.ScanOptions{Timestamp: timestamp, Limit: 1}).All() {
-			return false
+		for row, err := range cluster.Scan(ctx, span, client.ScanOptions{Timestamp: timestamp, Limit: 1}).All() {
+			if err != nil || len(row.Key) > 0 {
+				return false
+			}
 		}
 	}
 	return len(spans) > 0

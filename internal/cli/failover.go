@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recipient"
 )
@@ -117,6 +119,11 @@ func (connection *failoverConnection) watchEndpoint(ctx context.Context, cancel 
 
 // Invoke implements grpc.ClientConnInterface.
 func (connection *failoverConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if message, isMessage := request.(proto.Message); isMessage {
+		if failure := pb.ValidateStrings(message); failure != nil {
+			return failure
+		}
+	}
 	ctx, err := connection.attachCluster(ctx)
 	if err != nil {
 		return err

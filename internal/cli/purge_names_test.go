@@ -31,6 +31,7 @@ func TestRepeatedNameSaysAlreadyRunAndRefusesOtherArguments(t *testing.T) {
 		require.Equal(t, exitInvalidInput, runner.runWithInput(batch, "batch", "-", "--name", name).exitCode)
 		runner.requireExit(exitInvalidInput, "delete-range", "--prefix", "acme/", "--yes", "--name", name)
 	}
+	require.Contains(t, runner.requireExit(exitInvalidInput, "purge", "status", "caf\xe9").stderr, "expected UTF-8")
 	require.Equal(t, []string{"acme/1=kept"}, runner.readRows("scan", "--all"))
 	require.NotContains(t, runner.runWithInput(batch, "batch", "-", "--name", "job").stdout, "Already run:")
 	require.Contains(t, runner.runWithInput(batch, "batch", "-", "--name", "job").stdout, "Already run:")
@@ -43,7 +44,8 @@ func TestDeleteRangeSaysWhenTheSpansHeldNoRow(t *testing.T) {
 	for _, flag := range []string{"--dry-run", "--yes"} {
 		require.Contains(t, runner.requireExit(exitSuccess, "delete-range", "--tuple", "51", flag).stdout, "held no row")
 		require.Contains(t, runJSON[map[string]any](runner, "delete-range", "--tuple", "51", flag), "had_no_rows")
-		require.NotContains(t, runJSON[map[string]any](runner, "delete-range", "--tuple", `"51"`, "--written-before", "1h", flag), "had_no_rows")
+		byAge := runJSON[map[string]any](runner, "delete-range", "--tuple", `"51"`, "--written-before", "1h", flag)
+		require.NotContains(t, byAge, "had_no_rows")
 		require.NotContains(t, runJSON[map[string]any](runner, "delete-range", "--tuple", `"51"`, flag), "had_no_rows")
 	}
 }

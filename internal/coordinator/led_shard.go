@@ -165,7 +165,9 @@ func (led *ledShard) queryDecision(prepared *shard.PreparedWrite) {
 			delete(led.querying, id)
 			return
 		}
-		discard := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey)}}
+		discard := &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{
+			Id: prepared.Part.Id, HomeKeyHash: shardpb.HashHomeKey(prepared.HomeKey),
+		}}
 		led.propose(led.queryJob, &shardpb.Command{Kind: discard}, func(shard.Result) { delete(led.querying, id) })
 	}).start()
 }

@@ -43,7 +43,8 @@ func (handler *shardHandler) checkReceipts(state *shard.State) *coordinatorpb.Sh
 			purgeID = pending.GetWriteResponse().PurgeId
 		}
 	}
-	if index := slices.IndexFunc(state.Receipts, func(receipt *shardpb.Receipt) bool { return isCovered(receipt.CommitTimestamp) }); index >= 0 {
+	index := slices.IndexFunc(state.Receipts, func(receipt *shardpb.Receipt) bool { return isCovered(receipt.CommitTimestamp) })
+	if index >= 0 {
 		purgeID = state.Receipts[index].GetPurgeID()
 	}
 	if purgeID == "" {

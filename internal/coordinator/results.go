@@ -29,7 +29,8 @@ func (coordinator *Coordinator) FindResult(write *pb.WriteRequest, done ResultHa
 // CancelWrite aborts a write unless its home shard has logged it, and then reads its result, which is not nil.
 func (coordinator *Coordinator) CancelWrite(write *pb.WriteRequest, done ResultHandler) {
 	buildRequest := func(segment routing.Segment) *coordinatorpb.ShardRequest {
-		cancel := &shardpb.Cancel{Id: write.Id, ShardId: segment.Route.GetShard().GetId(), Generation: segment.Route.GetShard().GetGeneration()}
+		home := segment.Route.GetShard()
+		cancel := &shardpb.Cancel{Id: write.Id, ShardId: home.GetId(), Generation: home.GetGeneration()}
 		return &coordinatorpb.ShardRequest{Command: &shardpb.Command{Kind: &shardpb.Command_Cancel{Cancel: cancel}}}
 	}
 	job := &job{coordinator: coordinator, timeout: requestTimeout}

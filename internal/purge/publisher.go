@@ -69,7 +69,9 @@ func (publisher *publisher) runRound() {
 		}
 		source := publisher.shards[shardID]
 		publisher.lastShardID = shardID
-		start := sort.Search(len(source.receipts), func(index int) bool { return source.receipts[index].GetLogTimestamp() > source.storedThrough })
+		start := sort.Search(len(source.receipts), func(index int) bool {
+			return source.receipts[index].GetLogTimestamp() > source.storedThrough
+		})
 		end := start
 		for ; end < len(source.receipts) && roundBytes < maxWriteBytes; end++ {
 			rows = append(rows, makeReceiptRows(source.receipts[end])...)

@@ -12,7 +12,8 @@ import (
 func TestEachUserHasItsOwnRequestIDs(t *testing.T) {
 	getClientID := func(user string) uint64 {
 		write := &pb.WriteRequest{
-			Id: &pb.RequestId{ClientId: 7, Sequence: 1, Timestamp: uint64(hlc.MinValidTimestamp)}, Mutations: []*pb.Mutation{{Key: []byte("a")}},
+			Id:        &pb.RequestId{ClientId: 7, Sequence: 1, Timestamp: uint64(hlc.MinValidTimestamp)},
+			Mutations: []*pb.Mutation{{Key: []byte("a")}},
 		}
 		_, failure := new(Server).admitRequest(Caller{Name: user}, &pb.Request{Write: write}, 1)
 		require.Nil(t, failure)

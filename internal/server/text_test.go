@@ -28,7 +28,9 @@ func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
 
 func TestStoredTextThatIsNotUTF8StaysListable(t *testing.T) {
 	stored := &pb.ListPurgesResponse{Purges: []*pb.Purge{{Name: "café"}, {Name: latin1Text}}}
-	actual, err := handleWithValidText(t.Context(), &pb.ListPurgesRequest{}, "", func(context.Context, any) (any, error) { return stored, nil })
+	actual, err := handleWithValidText(t.Context(), &pb.ListPurgesRequest{}, "", func(context.Context, any) (any, error) {
+		return stored, nil
+	})
 	require.NoError(t, err)
 	require.True(t, proto.Equal(&pb.ListPurgesResponse{Purges: []*pb.Purge{{Name: "café"}, {Name: "caf\ufffd"}}}, actual.(proto.Message)))
 	require.Equal(t, latin1Text, stored.Purges[1].Name)

@@ -66,7 +66,8 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 	id := shardpb.ConvertRequestID(decide.GetId())
 	pending := machine.state.FindPending(id)
 	if pending == nil {
-		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the write is not pending on shard %d", machine.state.Descriptor.GetId())
+		result.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD,
+			"the write is not pending on shard %d", machine.state.Descriptor.GetId())
 		return nil
 	}
 	if !pending.IsDecided() {

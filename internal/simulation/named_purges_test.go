@@ -78,8 +78,9 @@ func (scenario *scenario) previewPurge(gateway *machine, write *pb.WriteRequest)
 
 // makePurge returns a purge of the given keys with a new request ID. name may be empty.
 func (scenario *scenario) makePurge(name string, keyIndexes ...int) *pb.WriteRequest {
+	now := hlc.FromTime(scenario.world.GetWallTime())
 	write := &pb.WriteRequest{
-		Id:    &pb.RequestId{ClientId: scenario.random.Uint64() | 1, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))},
+		Id:    &pb.RequestId{ClientId: scenario.random.Uint64() | 1, Sequence: 1, Timestamp: uint64(now)},
 		Purge: &pb.PurgeOptions{Name: name},
 	}
 	for _, index := range keyIndexes {
