@@ -43,7 +43,9 @@ func (replica *Replica) OpenRejoin(isCoveredByLoss bool) rejoin.Machine {
 
 // OpenChildRejoin returns the incarnation of a shard that this replica has just split off.
 func (replica *Replica) OpenChildRejoin(isCoveredByLoss bool) rejoin.Machine {
-	view := &rejoin.View{Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.state.Rejoins.GetTimestamp(replica.id)}
+	view := &rejoin.View{
+		Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.state.Rejoins.GetTimestamp(replica.id),
+	}
 	return replica.rejoin.OpenChild(view, replica.host.drawIncarnation(), isCoveredByLoss)
 }
 

@@ -97,7 +97,8 @@ func (replica *Replica) handleNomination(message *Message) {
 		replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
 	} else if replica.canStartRecovery() {
 		replica.stepRejoin(rejoin.Nomination{
-			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants), NextIncarnation: replica.host.drawIncarnation(),
+			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
+			NextIncarnation: replica.host.drawIncarnation(),
 		})
 	}
 }

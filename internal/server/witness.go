@@ -41,7 +41,7 @@ func watchWitness(ctx context.Context, witness *raftlog.FileWitness, logger *slo
 		}
 		wasMissing, err := witness.RestoreFile()
 		if err != nil && !hasFailed {
-			logger.Warn("the witness was removed; until it can be created again, a restart of this process counts as a reboot", "error", err)
+			logger.Warn("the witness was removed; until it can be created again, a process restart counts as a reboot", "error", err)
 		} else if err == nil && wasMissing {
 			logger.Warn("the witness was removed, and has been created again; exclude it from the cleanup of " + raftlog.WitnessDirectory)
 		}

@@ -75,7 +75,8 @@ func (machine *Machine) admitApplicants(view *View) (actions []Action) {
 		}
 		if peer.isWaiting && peer.index != 0 && (peer.hasVoted || view.CommitIndex >= peer.index) {
 			peer.isWaiting = false
-			actions = append(actions, Send{peer.id, Admission{From: machine.id, Receiver: peer.incarnation, Term: view.Term, Index: peer.index}})
+			message := Admission{From: machine.id, Receiver: peer.incarnation, Term: view.Term, Index: peer.index}
+			actions = append(actions, Send{peer.id, message})
 		}
 	}
 	return actions

@@ -76,7 +76,8 @@ func (machine *Machine) handleVote(view *View, vote Vote) []Action {
 	// A voter can find a loss between its probe reply and its vote, and the configuration can change.
 	voters, count := []Status{{ID: machine.id, HasLostData: view.HasLostData}}, CountVotes{Term: vote.Term}
 	for _, counted := range campaign.votes {
-		voters, count.Voters = append(voters, Status{ID: counted.From, HasLostData: counted.HasLostData}), append(count.Voters, counted.From)
+		voters = append(voters, Status{ID: counted.From, HasLostData: counted.HasLostData})
+		count.Voters = append(count.Voters, counted.From)
 	}
 	if campaign.isWon = canRecover(view.Voters, campaign.participants, voters); !campaign.isWon {
 		return nil

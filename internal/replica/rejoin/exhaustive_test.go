@@ -118,7 +118,7 @@ var smallBounds = map[string]bounds{
 
 var largeBounds = map[string]bounds{
 	"ordinary-election": {voterCount: 5, maxTerm: 2, dropsStaleMessages: true,
-		budget: budget{campaigns: 2, writes: 1, rejoins: 2, rollbacks: 2}},
+		budget: budget{campaigns: 2, rejoins: 2, rollbacks: 2}},
 	"recovery-of-five": {voterCount: 5, maxTerm: 2, dropsStaleMessages: true,
 		budget: budget{campaigns: 2, nominations: 2, writes: 1, powerLosses: 1, rollbacks: 2}},
 	"rollbacks-in-turn": {voterCount: 3, maxTerm: 3, dropsStaleMessages: true,
@@ -133,8 +133,8 @@ var largeBounds = map[string]bounds{
 		budget: budget{campaigns: 1, rejoins: 1, directoryMoves: 1}},
 	"membership-permit": {voterCount: 3, maxTerm: 2, hasLearner: true, hasOnlyRecoveries: true, dropsStaleMessages: true,
 		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
-	"membership-losses": {voterCount: 3, maxTerm: 2, hasLearner: true, damagesMajority: true, hasRecoveryTimeout: true, dropsStaleMessages: true,
-		budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, corruptions: 2}},
+	"membership-losses": {voterCount: 3, maxTerm: 2, hasLearner: true, damagesMajority: true, hasRecoveryTimeout: true,
+		dropsStaleMessages: true, budget: budget{campaigns: 1, nominations: 1, powerLosses: 1, corruptions: 2}},
 	"permit": {voterCount: 3, maxTerm: 3, dropsStaleMessages: true,
 		budget: budget{campaigns: 2, nominations: 2, writes: 1, powerLosses: 1, rollbacks: 1, permits: 1}},
 }

@@ -139,7 +139,8 @@ func (host host) receiveMessage(received *message) {
 		}
 		host.stepMachine(event)
 	case Vote:
-		if event.Voter == 0 && model.lacksRule(ordinaryVotesNameCandidate) || event.Voter != 0 && model.lacksRule(recoveryVotesNameCandidate) {
+		if event.Voter == 0 && model.lacksRule(ordinaryVotesNameCandidate) ||
+			event.Voter != 0 && model.lacksRule(recoveryVotesNameCandidate) {
 			event.Candidate = present
 		}
 		host.stepMachine(event)

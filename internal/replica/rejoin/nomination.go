@@ -39,7 +39,8 @@ func canRecover(voters *pb.ShardDescriptor, participants []Participant, present 
 }
 
 func (machine *Machine) handlePermit(permit Permit) {
-	if self := findParticipant(permit.Participants, machine.id); !machine.isCurrent && self != nil && self.Incarnation == machine.incarnation {
+	self := findParticipant(permit.Participants, machine.id)
+	if !machine.isCurrent && self != nil && self.Incarnation == machine.incarnation {
 		machine.permit = permit.Participants
 	}
 }

@@ -15,7 +15,9 @@ func MakePermit(shardID identity.ShardID, reports map[identity.NodeID]*pb.Replic
 	for node, report := range reports {
 		for _, member := range report.Route.GetShard().GetReplicas() {
 			if member.GetNode() == node {
-				replicas[member.Id] = &pb.RecoveryReplica{ReplicaId: member.Id, Incarnation: report.Incarnation, HasLostData: report.HasLostData}
+				replicas[member.Id] = &pb.RecoveryReplica{
+					ReplicaId: member.Id, Incarnation: report.Incarnation, HasLostData: report.HasLostData,
+				}
 			} else if member.IsVoter() && replicas[member.Id] == nil {
 				replicas[member.Id] = &pb.RecoveryReplica{ReplicaId: member.Id}
 			}

@@ -29,7 +29,8 @@ func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions 
 		return nil
 	}
 	// The replica does not campaign, so nothing else would end its belief in a leader that has gone.
-	if leader := findStatus(machine.statuses, view.Leader); view.Leader != 0 && view.Leader != machine.id && (leader == nil || !leader.IsLeader) {
+	leader := findStatus(machine.statuses, view.Leader)
+	if view.Leader != 0 && view.Leader != machine.id && (leader == nil || !leader.IsLeader) {
 		actions = append(actions, ForgetLeader{})
 	}
 	if actions = append(actions, machine.evaluateStatuses(view, timer.ExcludesMissingVoters)...); machine.isCurrent {

@@ -176,7 +176,8 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 	case "timer":
 		return ProbeTimer{options.isSet("timeout")}
 	case "probe":
-		return Probe{from, options.getIncarnation("incarnation"), options.getRecord(), options.getNumber("admission"), options.isSet("leader")}
+		return Probe{from, options.getIncarnation("incarnation"), options.getRecord(),
+			options.getNumber("admission"), options.isSet("leader")}
 	case "reply":
 		return ProbeReply{options.getIncarnation("receiver"), Status{
 			from, options.getIncarnation("incarnation"), options.getRecord(), options.isSet("current"), options.isSet("leader"),
@@ -189,7 +190,8 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 	case "nomination":
 		return Nomination{term, parseParticipants(options.values["for"]), next}
 	case "request":
-		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")), term, options.getPosition(), next}
+		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")),
+			term, options.getPosition(), next}
 	case "vote":
 		return Vote{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")), term, options.isSet("lost")}
 	}
