@@ -47,6 +47,11 @@ func (reporter *reporter) runTick() {
 	jitter := time.Duration(reporter.options.Random.Int64N(int64(interval / 10)))
 	reporter.options.Loop.Schedule(interval-jitter, reporter.runTick)
 
+	for _, id := range reporter.options.Store.ListCorruptShards() { // They may know no peer that could remove them.
+		if newest := reporter.catalog.getShard(id); newest != nil {
+			reporter.options.Store.ObserveDescriptor(newest)
+		}
+	}
 	replicas := reporter.options.Store.ListReplicas()
 	reporter.meter.measure(replicas)
 	reporter.measuredLeaders = nil
