@@ -128,7 +128,7 @@ func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
 	current := replica.state.Descriptor
 	for _, peer := range previous.Replicas {
 		if peer.GetReplicaID() != replica.id && current.FindReplica(peer.GetNode()).GetId() != peer.Id {
-			replica.sendRemoval(peer.GetReplicaID())
+			replica.sendMessage(peer.GetReplicaID(), &Message{Kind: KindRemoved})
 		}
 	}
 	for _, peer := range current.Replicas {
@@ -147,7 +147,7 @@ func (replica *Replica) checkDescriptorChange() *pb.Error {
 	if !replica.leadership.isReady || replica.leadership.transferTarget != 0 || len(replica.descriptorChangeIndexes) > 0 {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is changing its leader or descriptor")
 	}
-	return nil
+	return replica.state.CheckDescriptorChange()
 }
 
 // proposeDescriptorChange proposes command as an entry of its own. checkDescriptorChange has passed.

@@ -43,8 +43,7 @@ const (
 	KindNomination
 	// KindMissing says that the sender's node has no usable replica with the ID in From.
 	KindMissing
-	// KindRemoved says that a committed descriptor no longer has the receiver. Payload is a
-	// shardpb.Metadata with only the splits.
+	// KindRemoved says that a committed descriptor no longer has the receiver.
 	KindRemoved
 	// KindApplied has the Index and LogTerm of the sender's last applied entry. Nonce is the
 	// generation of its descriptor.

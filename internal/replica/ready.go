@@ -190,13 +190,13 @@ func (replica *Replica) broadcastMessage(message Message) {
 // HandleMessage processes a message that is addressed to this replica.
 func (replica *Replica) HandleMessage(message *Message) {
 	if message.Kind == KindRemoved {
-		replica.handleRemoval(message)
+		replica.host.Listener.OnRemoved(replica)
 		return
 	}
 	if replica.hasLeft(message.From) {
 		// A corrupt replica sends only KindMissing, and keeps its tables until it learns of its removal.
 		if message.Kind != KindErased {
-			replica.sendRemoval(message.From)
+			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
 		}
 		return
 	}

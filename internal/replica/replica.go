@@ -66,8 +66,6 @@ type Replica struct {
 
 	// isLazy is set if the leader's last append was lazy.
 	isLazy bool
-	// isRemovalConfirmed is set once a peer has shown that the log holds no committed, unapplied split.
-	isRemovalConfirmed bool
 
 	queueMembership uint8
 	isClosed        bool

@@ -40,8 +40,11 @@ type Outcome struct {
 
 // Apply applies consecutive committed entries and publishes the new State. An entry that changes
 // the descriptor is passed alone, with no checkpoint in flight, and always yields its result.
-// After an error the machine is unusable, and must be reopened from its checkpoint.
+// After an error the machine refuses every apply, read and checkpoint; reopen it from its last checkpoint.
 func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
+	if failure := machine.failure.Load(); failure != nil {
+		return Outcome{}, *failure
+	}
 	machine.tree.SetExpectsReads(needsResults) // Only a leader needs results, and it serves the reads.
 	var outcome Outcome
 	scratch := scratchBuffers.Get().(*[]byte)
@@ -67,7 +70,9 @@ func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outco
 			err = machine.applyCommands(header, commands, results, &outcome)
 		}
 		if err != nil {
-			return Outcome{}, fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), machine.state.Descriptor.GetId(), err)
+			failure := fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), machine.state.Descriptor.GetId(), err)
+			machine.failure.Store(&failure)
+			return Outcome{}, failure
 		}
 	}
 	machine.insertTombstones()
@@ -150,6 +155,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 		if result.Error = machine.checkSplit(kind.Split); result.Error == nil {
 			outcome.Children, err = machine.applySplit(kind.Split)
 		}
+	case *shardpb.Command_FinishSplit:
+		machine.state.applyFinishSplit(kind.FinishSplit)
 	case *shardpb.Command_ChangeReplicas:
 		result.Error = machine.applyChangeReplicas(kind.ChangeReplicas)
 	case *shardpb.Command_ReleaseReceipts:

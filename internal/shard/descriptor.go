@@ -73,21 +73,20 @@ func (machine *Machine) checkSplit(split *shardpb.Split) *pb.Error {
 	return nil
 }
 
-const maxRecordedSplitCount = 64
-
 // applySplit durably divides the shard. Every part inherits the timestamps and all deduplication
 // results, which do not record their keys. The receipts stay with the parent.
 func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 	machine.insertTombstones()
 	bounds := slices.Concat([][]byte{machine.state.Descriptor.Start}, split.Keys, [][]byte{machine.state.Descriptor.End})
 	parent := machine.state.clipTo(keyspan.Span{Start: bounds[0], End: bounds[1]})
-	parent.Splits = slices.Concat(parent.Splits[max(0, len(parent.Splits)+1-maxRecordedSplitCount):],
-		[]*shardpb.LogPosition{{Index: parent.AppliedIndex, Term: parent.AppliedTerm}})
+	pending := &PendingSplit{Index: parent.AppliedIndex, Term: parent.AppliedTerm, End: machine.state.Descriptor.End}
+	parent.PendingSplits = append(slices.Clip(parent.PendingSplits), pending)
 	replicaID := machine.tree.GetReplicaID()
 	specs := []lsm.TreeSpec{makeTreeSpec(replicaID, parent, &machine.results)}
 	for index, shardID := range split.ShardIds {
 		child := machine.state.clipTo(keyspan.Span{Start: bounds[index+1], End: bounds[index+2]})
-		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm, child.Receipts, child.Splits = shardID, InitialIndex, InitialTerm, nil, nil
+		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm = shardID, InitialIndex, InitialTerm
+		child.Receipts, child.PendingSplits = nil, nil
 		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
 	}
 	trees, err := machine.tree.Split(specs, parent.GCThreshold, parent.HighestTimestamp)

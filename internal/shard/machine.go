@@ -34,6 +34,8 @@ const (
 type Machine struct {
 	tree      *lsm.Tree
 	published atomic.Pointer[State]
+	// failure is the error of the Apply that left the tree and the writer's fields inside an entry, or nil.
+	failure atomic.Pointer[error]
 	// pageCache is nil unless PageCache.AddMachine has set it, with an ID that no other machine has.
 	pageCache   *PageCache
 	pageCacheID uint64
@@ -100,6 +102,10 @@ func (machine *Machine) GetState() *State { return machine.published.Load() }
 func (machine *Machine) GetTree() *lsm.Tree { return machine.tree }
 
 func (machine *Machine) publishState() {
+	if len(machine.tombstones) > 0 { // A concurrent reader would see purged rows.
+		panic(fmt.Sprintf("shard %d publishes index %d while the tree lacks %d of its tombstones",
+			machine.state.Descriptor.GetId(), machine.state.AppliedIndex, len(machine.tombstones)))
+	}
 	state := machine.state
 	machine.ownsRecords = false
 	machine.published.Store(&state)
@@ -119,17 +125,27 @@ func (machine *Machine) ownRecords() {
 type Checkpoint struct {
 	State      *State
 	checkpoint *lsm.Checkpoint
+	// failure is set, in place of checkpoint, if the machine had failed.
+	failure error
 }
 
 // BeginCheckpoint captures the current state without I/O. The previous checkpoint must be published.
 func (machine *Machine) BeginCheckpoint() *Checkpoint {
 	state := machine.GetState()
+	if failure := machine.failure.Load(); failure != nil {
+		return &Checkpoint{State: state, failure: *failure}
+	}
 	metadata := encodeMetadata(state, &machine.results)
 	return &Checkpoint{State: state, checkpoint: machine.tree.BeginCheckpoint(metadata, state.GCThreshold, state.HighestTimestamp)}
 }
 
 // Publish makes the checkpoint durable. It may run concurrently with Apply, and be retried.
-func (checkpoint *Checkpoint) Publish() error { return checkpoint.checkpoint.Publish() }
+func (checkpoint *Checkpoint) Publish() error {
+	if checkpoint.failure != nil {
+		return checkpoint.failure
+	}
+	return checkpoint.checkpoint.Publish()
+}
 
 // ReadCheckpointState returns the state that a checkpoint's metadata holds.
 func ReadCheckpointState(metadata []byte) (*State, error) {
@@ -167,7 +183,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
-		Rejoins: metadata.Rejoins, Splits: metadata.Splits,
+		Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
 	}
 	return state.indexRecords()
 }
@@ -177,7 +193,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold),
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
-		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, Splits: state.Splits,
+		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -17,7 +17,15 @@ import (
 // acquireView returns a view in which span has its final contents at readTimestamp. Callers wait
 // for that condition first; the checks here are repeated on the state that is actually read.
 func (machine *Machine) acquireView(span keyspan.Span, readTimestamp hlc.Timestamp) (*lsm.View, *pb.Error) {
-	state := machine.GetState() // Loaded before the view, so the view holds all of it.
+	return machine.acquireViewForState(machine.GetState(), span, readTimestamp)
+}
+
+// acquireViewForState takes a state that was loaded before the view, so the view holds all of it. The view
+// may also reflect a later split or GC threshold.
+func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, readTimestamp hlc.Timestamp) (*lsm.View, *pb.Error) {
+	if failure := machine.failure.Load(); failure != nil {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica has stopped: %v", *failure)
+	}
 	if !state.Descriptor.GetKeySpan().ContainsSpan(span) {
 		return nil, state.makeWrongShardError(span)
 	}

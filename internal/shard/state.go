@@ -36,8 +36,8 @@ type State struct {
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
 	Rejoins Rejoins
-	// Splits are the entries of the shard's last maxRecordedSplitCount splits, in log order.
-	Splits []*shardpb.LogPosition
+	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
+	PendingSplits []*PendingSplit
 }
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or

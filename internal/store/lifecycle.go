@@ -21,8 +21,6 @@ const (
 	// childCampaignDelay leaves the first election of a split's child to the parent's leader.
 	childCampaignDelay = 300 * time.Millisecond
 	maxEarlyVoteCount  = 1024
-	// splitQueryTimeout bounds postponeRemoval, because every peer that the replica knows may have left too.
-	splitQueryTimeout = 10 * time.Second
 )
 
 // openReplica reserves the machine's span and opens its replica, which is not yet started.
@@ -41,6 +39,9 @@ func (store *Store) startReplica(local *localShard, incarnation rejoin.Machine, 
 	started := local.replica
 	started.Start(incarnation, campaignDelay)
 	listener{store}.OnRouteChanged(started)
+	if store.hasFailed { // A split or a snapshot was in flight at the failure.
+		store.options.Loop.Post(store.stopAllReplicas)
+	}
 }
 
 // startChildren starts the shards that parent has split off.
@@ -87,7 +88,7 @@ func (store *Store) stopReplica(local *localShard, done func()) {
 // no snapshot creates it again: with their erased peers back, the replicas that missed a move could
 // elect a second leader. The log records go last, so that a crash cannot make a voter forget them.
 func (store *Store) removeShard(local *localShard) {
-	if local.isBusy || store.postponeRemoval(local) {
+	if local.isBusy {
 		return
 	}
 	store.options.Logger.Debug("removing replica", "shard", local.id)
@@ -107,23 +108,6 @@ func (store *Store) removeShard(local *localShard) {
 	})
 }
 
-// postponeRemoval reports whether the replica must first learn if a split in its log was committed.
-func (store *Store) postponeRemoval(local *localShard) bool {
-	now := store.options.Loop.GetMonotonicTime()
-	if local.replica == nil || local.removalDeadline != 0 && now >= local.removalDeadline || !local.replica.QueryLoggedSplit() {
-		return false
-	}
-	if local.removalDeadline == 0 {
-		local.removalDeadline = now + splitQueryTimeout
-		store.options.Loop.Schedule(splitQueryTimeout, func() {
-			if store.shardsByID[local.id] == local {
-				store.removeShard(local)
-			}
-		})
-	}
-	return true
-}
-
 // ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	local := store.shardsByID[descriptor.GetShardID()]
@@ -133,19 +117,20 @@ func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	}
 }
 
-// handleStorageError takes a corrupt replica out of service. Its tables stay until a snapshot
+// handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
 // replaces them. Any other error stops the node.
 func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	if failed.IsClosed() {
 		return
 	}
+	local := store.shardsByID[failed.GetShardID()]
 	if !errors.Is(err, lsm.ErrCorruption) {
+		store.stopReplica(local, func() {})
 		store.fail(fmt.Errorf("shard %d: %w", failed.GetShardID(), err))
 		return
 	}
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", failed.GetShardID(), "error", err)
 	store.stats.CorruptReplicas++
-	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.peers = err, failed.GetState().Descriptor.Replicas
 	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
 	store.stopReplica(local, func() {

@@ -42,6 +42,7 @@ func (store listener) OnLeaderState(leader *replica.Replica) {
 	if leader.GetState().GCThreshold == 0 { // Its replicas publish the first threshold before they have much to flush.
 		store.proposeMaintenance(store.shardsByID[leader.GetShardID()], store.options.Clock.GetPhysicalTime(), store.options.Loop.GetMonotonicTime())
 	}
+	store.finishPendingSplit(store.shardsByID[leader.GetShardID()])
 	for _, observer := range store.observers {
 		if observer.OnLeaderState != nil && leader.IsLeader() {
 			observer.OnLeaderState(leader.GetShardID(), leader.GetState())
@@ -68,6 +69,7 @@ func (store listener) OnPendingWrite(home *replica.Replica, request *pb.WriteReq
 func (store listener) OnDescriptorApplied(changed *replica.Replica, children []*shard.Machine) {
 	if len(children) > 0 {
 		store.startChildren(changed, children)
+		store.finishPendingSplit(store.shardsByID[changed.GetShardID()])
 	}
 	if !changed.IsClosed() {
 		store.OnRouteChanged(changed)

@@ -124,6 +124,8 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the span overlaps the replica of shard %d", other.id)
 	}
 	switch {
+	case store.hasFailed:
+		return makeRefusal("the node has failed")
 	case store.engine.IsRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
@@ -131,7 +133,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case local == nil:
 	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
 		return makeRefusal("the node holds another replica of the shard")
-	case local.replica != nil && local.replica.CommitLoggedSplits(snapshot.state.Splits):
+	case local.replica != nil && local.replica.CommitPendingSplit(snapshot.state):
 		return makeRefusal("the replica first applies a split from its log")
 	}
 	return nil

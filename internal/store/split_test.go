@@ -85,28 +85,64 @@ func TestSnapshotDoesNotSkipALoggedSplit(t *testing.T) {
 	cluster.requireRowsOfChild(late, testShardID+1)
 }
 
-func TestRemovalDoesNotSkipALoggedSplit(t *testing.T) {
-	for _, isToldByDirectory := range []bool{false, true} {
-		cluster := startTestCluster(t, 6)
-		late := cluster.logSplitOnThree(testShardID + 1)
-		cluster.put("a", "value")
-		cluster.world.RunFor(time.Second)
-		leader := cluster.waitForLeader()
-		info, _ := leader.findReplica(testShardID)
-		cluster.runOperation(leader, func(done func(*pb.Error)) {
-			leader.store.AddReplica(testShardID, info.Descriptor.Generation, cluster.nodes[5].id, info.Descriptor.FindReplica(late.id).GetReplicaID(), done)
-		})
-		cluster.waitUntil("the move", 10*time.Second, func() bool {
-			info, _ = leader.findReplica(testShardID)
-			return info.Descriptor.FindReplica(late.id) == nil
-		})
-		cluster.startNode(late)
-		if isToldByDirectory {
-			late.process.Post(func() { late.store.ObserveDescriptor(info.Descriptor) })
-		}
-		cluster.waitUntil("the removal", 2*time.Second, func() bool { return late.store.GetStats().RemovedReplicas > 0 })
-		cluster.requireRowsOfChild(late, testShardID+1)
+func TestParentKeepsItsDescriptorUntilTheChildCommits(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 6)
+	late := cluster.logSplitOnThree(childID)
+	cluster.put("a", "value")
+	cluster.world.RunFor(time.Minute)
+	leader := cluster.waitForLeader()
+	info, _ := leader.findReplica(testShardID)
+	startMove := func(done func(*pb.Error)) {
+		leader.store.AddReplica(testShardID, info.Descriptor.Generation, 6, info.Descriptor.FindReplica(late.id).GetReplicaID(), done)
 	}
+	var failures []*pb.Error
+	recordFailure := func(failure *pb.Error) { failures = append(failures, failure) }
+	leader.process.Post(func() {
+		startMove(recordFailure)
+		leader.store.Split(testShardID, [][]byte{[]byte("c")}, []identity.ShardID{childID + 1}, recordFailure)
+	})
+	cluster.waitUntil("the refusals", 5*time.Second, func() bool { return len(failures) == 2 })
+	for _, failure := range failures {
+		require.Contains(t, failure.GetMessage(), "waits until a quorum holds")
+	}
+
+	for _, node := range cluster.nodes { // A restart reopens the stopped children.
+		node.kill()
+		cluster.startNode(node)
+	}
+	leader = cluster.waitForLeader()
+	cluster.waitForFinishedSplit(leader)
+	cluster.runOperation(leader, startMove)
+	cluster.waitUntil("the removal", 5*time.Second, func() bool { return late.store.GetStats().RemovedReplicas > 0 })
+	require.Equal(t, "split off", cluster.get("z"))
+}
+
+func (cluster *testCluster) waitForFinishedSplit(node *testNode) {
+	cluster.t.Helper()
+	cluster.waitUntil("FinishSplit", 10*time.Second, func() bool {
+		return len(node.store.shardsByID[testShardID].replica.GetState().PendingSplits) == 0
+	})
+}
+
+func TestNextLeaderFinishesAPendingSplit(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 5)
+	cluster.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+		message, err := replica.DecodeMessage(payload)
+		return channel != transport.ChannelReplica || err != nil || message.Shard != childID+1
+	})
+	leader := cluster.waitForLeader()
+	cluster.runOperation(leader, func(done func(*pb.Error)) {
+		leader.store.Split(testShardID, [][]byte{[]byte("m"), []byte("t")}, []identity.ShardID{childID, childID + 1}, done)
+	})
+	cluster.put("n", "the first child commits")
+	leader.kill()
+	leader = cluster.waitForLeader()
+	cluster.world.RunFor(time.Second)
+	require.Len(t, leader.store.shardsByID[testShardID].replica.GetState().PendingSplits, 1)
+	cluster.world.SetFilter(nil)
+	cluster.waitForFinishedSplit(leader)
 }
 
 // A deposed leader's delayed append replaces the split in the cycle in which a peer names it as committed.
@@ -117,15 +153,15 @@ func TestReplacedSplitEntryIsNotCommitted(t *testing.T) {
 	cluster.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, _ []byte) bool { return to != late.id })
 	cluster.startNode(late)
 	source, target := leader.store.shardsByID[testShardID].replica, late.store.shardsByID[testShardID].replica
-	splits := source.GetState().Splits
-	split := splits[0]
+	state := source.GetState()
+	split := state.PendingSplits[0]
 	late.process.Post(func() {
 		target.Start(source.GetRejoin(), time.Minute)
 		target.HandleMessage(&replica.Message{Kind: replica.KindRaft, From: source.GetID(), Raft: &raftpb.Message{
 			Type: raftpb.MsgApp.Enum(), From: new(uint64(source.GetID())), Term: new(split.Term + 1), Index: new(split.Index - 1), LogTerm: new(split.Term),
 			Entries: []*raftpb.Entry{{Index: new(split.Index), Term: new(split.Term + 1)}},
 		}})
-		require.True(t, target.CommitLoggedSplits(splits))
+		require.True(t, target.CommitPendingSplit(state))
 	})
 	cluster.world.RunFor(200 * time.Millisecond)
 	term, err := target.GetLogGroup().Term(split.Index)

@@ -102,8 +102,8 @@ type localShard struct {
 	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
 	isBusy bool
-	// removalDeadline is set while the removal waits for the outcome of a logged split.
-	removalDeadline time.Duration
+	// isFinishingSplit is set while finishPendingSplit waits for its timer or its proposal.
+	isFinishingSplit bool
 
 	load                          loadSamples
 	needsCompaction, isCompacting bool
@@ -161,14 +161,6 @@ func (store *Store) Close() error {
 // GetSyncDelay returns the age of the log write in progress, or the duration of a recent one if
 // that is longer. Otherwise nodes whose disks are all slow would pass each leadership around.
 func (store *Store) GetSyncDelay() time.Duration { return store.log.EstimateSyncDuration() }
-
-// fail reports the first fatal error.
-func (store *Store) fail(err error) {
-	if !store.hasFailed {
-		store.hasFailed = true
-		store.options.OnFailure(err)
-	}
-}
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
 func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {

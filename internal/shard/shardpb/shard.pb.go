@@ -41,6 +41,7 @@ type Command struct {
 	//	*Command_SetGcPolicy
 	//	*Command_Order
 	//	*Command_Cancel
+	//	*Command_FinishSplit
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *Command) GetCancel() *Cancel {
 	return nil
 }
 
+func (x *Command) GetFinishSplit() *FinishSplit {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishSplit); ok {
+			return x.FinishSplit
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -271,6 +281,10 @@ type Command_Cancel struct {
 	Cancel *Cancel `protobuf:"bytes,20,opt,name=cancel,proto3,oneof"`
 }
 
+type Command_FinishSplit struct {
+	FinishSplit *FinishSplit `protobuf:"bytes,21,opt,name=finish_split,json=finishSplit,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -298,6 +312,8 @@ func (*Command_SetGcPolicy) isCommand_Kind() {}
 func (*Command_Order) isCommand_Kind() {}
 
 func (*Command_Cancel) isCommand_Kind() {}
+
+func (*Command_FinishSplit) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -940,6 +956,52 @@ func (x *Split) GetShardIds() []uint64 {
 	return nil
 }
 
+// FinishSplit records that a quorum holds each child of the pending split.
+type FinishSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the split's entry.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishSplit) Reset() {
+	*x = FinishSplit{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishSplit) ProtoMessage() {}
+
+func (x *FinishSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishSplit.ProtoReflect.Descriptor instead.
+func (*FinishSplit) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FinishSplit) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // ChangeReplicas replaces the descriptor's replicas.
 type ChangeReplicas struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -953,7 +1015,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1027,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1040,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -1013,7 +1075,7 @@ type ReleaseReceipts struct {
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1087,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1100,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -1058,7 +1120,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1132,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1145,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -1105,7 +1167,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1179,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1192,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -1152,7 +1214,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1226,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1239,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -1206,7 +1268,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1280,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1293,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1266,7 +1328,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1340,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1353,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1344,7 +1406,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1418,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1431,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1419,7 +1481,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1493,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1506,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1520,16 +1582,16 @@ type Metadata struct {
 	RequestThreshold uint64           `protobuf:"fixed64,11,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
 	Clients          []*ClientResults `protobuf:"bytes,12,rep,name=clients,proto3" json:"clients,omitempty"`
 	Rejoins          []*RejoinRecord  `protobuf:"bytes,13,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
-	// The entries of the shard's latest splits, in log order.
-	Splits        []*LogPosition `protobuf:"bytes,14,rep,name=splits,proto3" json:"splits,omitempty"`
-	GcPolicy      *GCPolicy      `protobuf:"bytes,15,opt,name=gc_policy,json=gcPolicy,proto3" json:"gc_policy,omitempty"`
+	// In log order. There is at most one, except in data that was written before FinishSplit existed.
+	PendingSplits []*PendingSplit `protobuf:"bytes,14,rep,name=pending_splits,json=pendingSplits,proto3" json:"pending_splits,omitempty"`
+	GcPolicy      *GCPolicy       `protobuf:"bytes,15,opt,name=gc_policy,json=gcPolicy,proto3" json:"gc_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1603,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1616,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1648,9 +1710,9 @@ func (x *Metadata) GetRejoins() []*RejoinRecord {
 	return nil
 }
 
-func (x *Metadata) GetSplits() []*LogPosition {
+func (x *Metadata) GetPendingSplits() []*PendingSplit {
 	if x != nil {
-		return x.Splits
+		return x.PendingSplits
 	}
 	return nil
 }
@@ -1662,30 +1724,32 @@ func (x *Metadata) GetGcPolicy() *GCPolicy {
 	return nil
 }
 
-// LogPosition identifies a log entry.
-type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+// PendingSplit is a split from its entry until FinishSplit.
+type PendingSplit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The children end at or below this key. Empty means no bound.
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LogPosition) Reset() {
-	*x = LogPosition{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+func (x *PendingSplit) Reset() {
+	*x = PendingSplit{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogPosition) String() string {
+func (x *PendingSplit) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogPosition) ProtoMessage() {}
+func (*PendingSplit) ProtoMessage() {}
 
-func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+func (x *PendingSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,23 +1760,30 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
-func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+// Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
+func (*PendingSplit) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *LogPosition) GetIndex() uint64 {
+func (x *PendingSplit) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *LogPosition) GetTerm() uint64 {
+func (x *PendingSplit) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *PendingSplit) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
 }
 
 // ClientResults is the deduplication state of one client.
@@ -1729,7 +1800,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1812,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1825,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1806,7 +1877,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1889,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1902,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -1887,7 +1958,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xe5\x06\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xaa\a\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -1904,7 +1975,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06rejoin\x18\v \x01(\v2\x19.tidemark.shard.v1.RejoinH\x00R\x06rejoin\x12A\n" +
 	"\rset_gc_policy\x18\f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyH\x00R\vsetGcPolicy\x120\n" +
 	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
-	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancelB\x06\n" +
+	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
+	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplitB\x06\n" +
 	"\x04kind\"\xa8\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
@@ -1953,7 +2025,9 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +
-	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\"\xa0\x01\n" +
+	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\"#\n" +
+	"\vFinishSplit\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\x0eChangeReplicas\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1995,7 +2069,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x06 \x01(\tR\tprincipal\x12)\n" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
-	" \x01(\x06R\x0ffinishTimestamp\"\xed\x05\n" +
+	" \x01(\x06R\x0ffinishTimestamp\"\xfd\x05\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2010,12 +2084,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tidemark.shard.v1.ReceiptR\breceipts\x12+\n" +
 	"\x11request_threshold\x18\v \x01(\x06R\x10requestThreshold\x12:\n" +
 	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\x129\n" +
-	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x126\n" +
-	"\x06splits\x18\x0e \x03(\v2\x1e.tidemark.shard.v1.LogPositionR\x06splits\x128\n" +
-	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\"7\n" +
-	"\vLogPosition\x12\x14\n" +
+	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x12F\n" +
+	"\x0epending_splits\x18\x0e \x03(\v2\x1f.tidemark.shard.v1.PendingSplitR\rpendingSplits\x128\n" +
+	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\"J\n" +
+	"\fPendingSplit\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe0\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xe0\x01\n" +
 	"\rClientResults\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x12:\n" +
@@ -2043,7 +2118,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2056,75 +2131,77 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*GCPolicy)(nil),                     // 8: tidemark.shard.v1.GCPolicy
 	(*HoldRecord)(nil),                   // 9: tidemark.shard.v1.HoldRecord
 	(*Split)(nil),                        // 10: tidemark.shard.v1.Split
-	(*ChangeReplicas)(nil),               // 11: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 12: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 13: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 14: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 15: tidemark.shard.v1.RejoinRecord
-	(*Membership)(nil),                   // 16: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 17: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 18: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 19: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 20: tidemark.shard.v1.Metadata
-	(*LogPosition)(nil),                  // 21: tidemark.shard.v1.LogPosition
-	(*ClientResults)(nil),                // 22: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 23: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 24: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 25: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 26: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 27: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 28: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 29: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 30: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 31: tidemark.v1.ErrorCode
+	(*FinishSplit)(nil),                  // 11: tidemark.shard.v1.FinishSplit
+	(*ChangeReplicas)(nil),               // 12: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 13: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 14: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 15: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 16: tidemark.shard.v1.RejoinRecord
+	(*Membership)(nil),                   // 17: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 18: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 19: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 20: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 21: tidemark.shard.v1.Metadata
+	(*PendingSplit)(nil),                 // 22: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 23: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 24: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 25: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 26: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 27: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 28: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 29: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 30: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 31: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 32: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	24, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	25, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
 	5,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
 	7,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
 	10, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	11, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	12, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	13, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	14, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	12, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	13, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	14, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	15, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
 	8,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
 	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
-	24, // 14: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	25, // 15: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	4,  // 16: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	26, // 17: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	25, // 18: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	25, // 19: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	25, // 20: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	9,  // 21: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	27, // 22: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	28, // 23: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	29, // 24: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	15, // 25: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	24, // 26: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	30, // 27: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	24, // 28: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	25, // 29: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	26, // 30: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	29, // 31: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	17, // 32: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	18, // 33: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	19, // 34: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	22, // 35: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	15, // 36: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	21, // 37: tidemark.shard.v1.Metadata.splits:type_name -> tidemark.shard.v1.LogPosition
-	8,  // 38: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	23, // 39: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	31, // 40: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	11, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
+	25, // 15: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	26, // 16: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	4,  // 17: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
+	27, // 18: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	26, // 19: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	26, // 20: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	26, // 21: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	9,  // 22: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	28, // 23: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	29, // 24: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	30, // 25: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	16, // 26: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	25, // 27: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	31, // 28: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	25, // 29: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	26, // 30: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	27, // 31: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	30, // 32: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	18, // 33: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	19, // 34: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	20, // 35: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	23, // 36: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	16, // 37: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	22, // 38: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	8,  // 39: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	24, // 40: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	32, // 41: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2147,6 +2224,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_SetGcPolicy)(nil),
 		(*Command_Order)(nil),
 		(*Command_Cancel)(nil),
+		(*Command_FinishSplit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2154,7 +2232,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
