@@ -36,10 +36,14 @@ func injectClockStep(target *machine, duration time.Duration) {
 // faults in progress have then lasted that much longer.
 func injectExpiredTimeouts(target *machine, _ time.Duration) {
 	cluster := target.cluster
-	duration := min(drawDuration(cluster.random, 2*time.Second, maxSkippedTime), maxSkippedTime-cluster.skippedTime)
+	cluster.skipTime(drawElement(cluster.random, []*machine{target}, cluster.listRunning()), drawDuration(cluster.random, 2*time.Second, maxSkippedTime))
+}
+
+func (cluster *cluster) skipTime(machines []*machine, duration time.Duration) {
+	duration = min(duration, maxSkippedTime-cluster.skippedTime)
 	cluster.skippedTime += duration
-	cluster.printEvent("  the monotonic time advances by %v", duration)
-	for _, machine := range drawElement(cluster.random, []*machine{target}, cluster.listRunning()) {
+	cluster.printEvent("  the monotonic time of %d nodes advances by %v", len(machines), duration)
+	for _, machine := range machines {
 		machine.process.AdvanceMonotonicTime(duration)
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -78,9 +80,34 @@ func (cluster *cluster) dropReplicaMessages(duration time.Duration, firstShard i
 		}))
 }
 
-// injectLaggingReplicas cuts off the data replicas of target, which still hears from the directory.
+// injectLaggingReplicas cuts off the data replicas of target, which still hears from the directory. The
+// operator may move a replica that has logged a split or move meanwhile, and the node's timeouts then expire.
 func injectLaggingReplicas(target *machine, duration time.Duration) {
-	target.cluster.dropReplicaMessages(duration, identity.DirectoryShardID+1, func(node identity.NodeID) bool { return node == target.id })
+	cluster, id := target.cluster, target.id
+	cluster.dropReplicaMessages(duration, identity.DirectoryShardID+1, func(node identity.NodeID) bool { return node == id })
+	for _, local := range target.node.Store.AppendReplicas(nil) {
+		if !local.Inspect().HasUnappliedChange || cluster.random.IntN(4) == 0 {
+			continue
+		}
+		descriptor := local.GetState().Descriptor
+		move := &pb.MoveReplicaRequest{ShardId: descriptor.Id, FromNodeId: uint32(id)}
+		for _, machine := range cluster.machines {
+			if descriptor.FindReplica(machine.id) == nil {
+				move.ToNodeId = uint32(machine.id)
+			}
+		}
+		cluster.world.Schedule(duration/8, func() {
+			if cluster.isFaultPhase() {
+				cluster.printEvent("ACTION move shard %d from node %d to node %d", move.ShardId, id, move.ToNodeId)
+				cluster.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.MoveReplica(move, func(*pb.Error) {}) })
+			}
+		})
+		cluster.world.Schedule(min(duration, cluster.faultsEnd-cluster.getTime())*7/8, func() {
+			if target.node != nil && target.node.Routes.Find(descriptor.Start).GetShard().FindReplica(id) == nil {
+				cluster.skipTime([]*machine{target}, maxSkippedTime/2)
+			}
+		})
+	}
 }
 
 // recordMessages records the replica messages that target receives for duration. replay sends them again,

@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // runFaultPhase injects faults and operator actions for loadDuration. The caller starts the load.
@@ -19,11 +20,7 @@ func (cluster *cluster) runFaultPhase() {
 	}
 	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.checkAppend))
 	if cluster.damagesFinalDisks {
-		cluster.world.Schedule(time.Duration(cluster.random.Int64N(int64(cluster.loadDuration))), func() {
-			for _, machine := range cluster.listRunning() {
-				machine.backup = machine.copyDisk()
-			}
-		})
+		cluster.prepareFinalDamage()
 	}
 	if cluster.hasFaultyMinority {
 		cluster.runWithFaultyMinority()
@@ -34,6 +31,34 @@ func (cluster *cluster) runFaultPhase() {
 		cluster.damageFinalDisks()
 	}
 	cluster.endFaults()
+}
+
+// prepareFinalDamage copies the disks at a random time. In half of the runs one node also lags, and restarts
+// just before the damage, while messages of the nodes that will be lost are still in flight.
+func (cluster *cluster) prepareFinalDamage() {
+	random, duration := cluster.random, cluster.loadDuration
+	cluster.world.Schedule(time.Duration(random.Int64N(int64(duration))), func() {
+		for _, machine := range cluster.listRunning() {
+			machine.backup = machine.copyDisk()
+		}
+	})
+	if random.IntN(2) == 0 {
+		return
+	}
+	lagging, lagDuration := drawElement(random, cluster.machines[:founderCount]...), drawDuration(random, duration/8, duration)
+	restartLead := drawDuration(random, time.Millisecond, 30*time.Millisecond)
+	cluster.world.Schedule(duration-lagDuration, func() {
+		deliveryProbability := drawElement(random, 0.05, 0.3)
+		cluster.scheduleEnd(lagDuration, cluster.world.AddInterceptor(
+			func(_, to identity.NodeID, channel transport.Channel, _ []byte) (time.Duration, bool) {
+				if to != lagging.id || channel != transport.ChannelReplica {
+					return 0, false
+				}
+				delay := cluster.faultsEnd - cluster.getTime() + drawDuration(random, time.Millisecond, time.Second)
+				return delay, random.Float64() >= deliveryProbability
+			}))
+	})
+	cluster.world.Schedule(duration-restartLead, func() { lagging.stopRandomly(0) })
 }
 
 // scheduleRepeated runs callback at random intervals, until the faults end.

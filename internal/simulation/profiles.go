@@ -23,8 +23,8 @@ var profiles = []profile{
 	{"rollbacks", 8, configureRollbacks},
 	{"elections", 10, configureElections},
 	{"splits", 7, configureSplits},
-	{"lagging-splits", 3, configureLaggingSplits},
-	{"paused-leaders", 3, configurePausedLeaders},
+	{"lagging-splits", 5, configureLaggingSplits},
+	{"paused-leaders", 1, configurePausedLeaders},
 	{"damage", 6, configureDamage},
 	{"io-errors", 6, configureIOErrors},
 	{"clocks", 5, configureClocks},
@@ -137,7 +137,8 @@ func configureSplits(drawn *parameters, random *rand.Rand) {
 func configureLaggingSplits(drawn *parameters, random *rand.Rand) {
 	configureSplits(drawn, random)
 	drawn.drawIntervals(random, 1500*time.Millisecond, 3*time.Second)
-	drawn.faults = append(slices.Repeat([]Fault{FaultLaggingReplicas}, 5), drawSubset(random, []Fault{FaultKill, FaultExpiredTimeouts})...)
+	drawn.faults = append(slices.Repeat([]Fault{FaultLaggingReplicas}, 5), drawSubset(random, []Fault{FaultKill})...)
+	drawn.actions = []action{actionSplit}
 	drawn.minFaultDuration, drawn.maxFaultDuration = 200*time.Millisecond, 2*time.Second
 	drawn.faultInterval, drawn.clockRate = drawDuration(random, 200*time.Millisecond, 600*time.Millisecond), drawElement(random, 2, 8)
 	drawn.historyDuration, drawn.silencesNewShards, drawn.isSlow = 1500*time.Millisecond, true, false
