@@ -75,7 +75,9 @@ func TestRevocationWaitsForCrossShardWriteOfAnEarlierLeader(t *testing.T) {
 	runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
 		releaseTime := forever
 		scenario.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
-			return scenario.getTime() >= releaseTime || decodeShardRequest(channel, payload).GetCommand() == nil
+			// The new leader gets no retry, so it has no unanswered request of the user.
+			request := decodeShardRequest(channel, payload)
+			return scenario.getTime() >= releaseTime || request.GetCommand() == nil && request.GetPrincipal() == ""
 		})
 		scenario.transferLeader(firstShard, scenario.machines[0])
 		scenario.transferLeader(firstShard+1, scenario.machines[4])
