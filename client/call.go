@@ -25,10 +25,10 @@ type call struct {
 	client *Client
 	ctx    context.Context
 	done   func(*pb.Response, error)
+	// preferred, if not nil, is the node for a GetTimestamp until an attempt fails.
+	preferred *connection
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
-	// avoidsLeader sends the call to a follower.
-	avoidsLeader bool
 	// isDirect is the flag of the current attempt.
 	isDirect     bool
 	timeoutCount uint8
@@ -124,7 +124,10 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	client := call.client
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
-	node, isDirect := call.retry.SelectTarget(call.findSegment(), call, call.attemptTime-call.startTime, call.avoidsLeader)
+	node, isDirect := call.retry.SelectTarget(call.findSegment(), call, call.attemptTime-call.startTime)
+	if call.preferred.isUp() && call.retry.GetLastFailure() == nil {
+		return call.preferred, false
+	}
 	return client.connections[node], isDirect
 }
 

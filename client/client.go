@@ -30,6 +30,7 @@ import (
 // The defaults of Options.
 const (
 	DefaultTimeout         = 30 * time.Second
+	DefaultCutoffTimeout   = pb.DefaultCutoffTimeout
 	DefaultMaxPendingCalls = 200_000
 	DefaultMaxPendingBytes = 256 << 20
 )
@@ -44,6 +45,9 @@ type Options struct {
 	TLS *tls.Config
 	// Timeout limits a call, with its retries, if the call's context has no deadline.
 	Timeout time.Duration
+	// CutoffTimeout limits the time in which a default cutoff is fixed, and so how long after the start
+	// of a range delete a write can be sent and still be removed. Its limit is one minute.
+	CutoffTimeout time.Duration
 	// MaxPendingCalls and MaxPendingBytes limit the unanswered calls and their encoded size.
 	// A call above either limit fails at once with ErrOverloaded.
 	MaxPendingCalls, MaxPendingBytes int
@@ -60,6 +64,9 @@ type Client struct {
 	id      uint64
 	// origin is the zero of every time.Duration that is a point in time.
 	origin time.Time
+	// dialDuration is how long Dial took, and firstConnectTime when the first stream opened, or zero.
+	dialDuration     time.Duration
+	firstConnectTime atomic.Int64
 	// lifetime ends with Close.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -96,6 +103,11 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 			"Options has Timeout %v, MaxPendingCalls %d and MaxPendingBytes %d, expected none to be negative",
 			options.Timeout, options.MaxPendingCalls, options.MaxPendingBytes)
 	}
+	if options.CutoffTimeout < 0 || options.CutoffTimeout > pb.MaxCutoffTimeout {
+		return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"Options.CutoffTimeout is %v, expected 0 to %v", options.CutoffTimeout, pb.MaxCutoffTimeout)
+	}
+	options.CutoffTimeout = cmp.Or(options.CutoffTimeout, DefaultCutoffTimeout)
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxPendingCalls = cmp.Or(options.MaxPendingCalls, DefaultMaxPendingCalls)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
@@ -113,6 +125,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		client.cancel()
 		return nil, err
 	}
+	client.dialDuration = client.getTime()
 	client.goroutines.Go(client.monitor.run)
 	return client, nil
 }

@@ -57,6 +57,8 @@ type connection struct {
 	wake chan struct{}
 	// isDown mirrors downCause != nil.
 	isDown atomic.Bool
+	// hasConnected is set once a session has opened its stream.
+	hasConnected atomic.Bool
 	// waitingSince is when the first request after the last response was queued, or zero.
 	waitingSince atomic.Int64
 	// failedPollTime is when a poll for a route last got no answer in time, or zero.
@@ -109,6 +111,10 @@ func (connection *connection) isUnused() bool {
 // getRecipient returns the node that every stream and call of the connection must reach.
 func (connection *connection) getRecipient() recipient.Identity {
 	return recipient.Identity{ClusterID: identity.ClusterID(connection.client.GetClusterID()), NodeID: connection.node}
+}
+
+func (connection *connection) isConnected() bool {
+	return connection.isUp() && connection.hasConnected.Load()
 }
 
 // isResponsive reports whether the node is up and has not been silent for stallTimeout.
@@ -309,6 +315,8 @@ func (connection *connection) runSession() error {
 	stream, err := connection.openTransport(ctx, channel)
 	if err == nil {
 		connection.setDownCause(nil)
+		connection.hasConnected.Store(true)
+		connection.client.firstConnectTime.CompareAndSwap(0, int64(connection.client.getTime()))
 		sender.Go(func() { connection.sendBatches(ctx, stream) })
 		err = connection.receiveBatches(stream)
 	}

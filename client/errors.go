@@ -29,6 +29,9 @@ var (
 	ErrDiskFull = errors.New("disk full")
 	// ErrPermissionDenied means that the caller may not access the keys.
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrCutoffTimeout means that the default cutoff was not fixed within Options.CutoffTimeout. A new
+	// call has a later cutoff, so only the application can decide to make one.
+	ErrCutoffTimeout = errors.New("cutoff timeout")
 	// ErrClosed means that Close ended the call.
 	ErrClosed = errors.New("client is closed")
 )
@@ -44,6 +47,7 @@ var errorKinds = map[pb.ErrorCode]error{
 	pb.ErrorCode_ERROR_CODE_OVERLOADED:          ErrOverloaded,
 	pb.ErrorCode_ERROR_CODE_DISK_FULL:           ErrDiskFull,
 	pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   ErrPermissionDenied,
+	pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:      ErrCutoffTimeout,
 }
 
 // Error is the type of every error that a Client returns. It matches its kind in errors.Is, and

@@ -239,7 +239,7 @@ func (monitor *monitor) sweepPending(now time.Duration) (withdrawn []withdrawnCa
 			case age >= attemptTimeout<<call.timeoutCount+routing.GetTransferTime(len(call.payload))+extraTimeout:
 				call.timeoutCount = min(call.timeoutCount+1, 4)
 				return errAttemptTimeout
-			case age < stallTimeout || call.retry.ReplicaNode != 0 || call.avoidsLeader || (checkCount >= maxRouteChecks && !hasNewRoutes):
+			case age < stallTimeout || call.retry.ReplicaNode != 0 || call.preferred != nil || (checkCount >= maxRouteChecks && !hasNewRoutes):
 				return nil
 			}
 			err := monitor.checkLeader(call, connection.node, now)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -103,49 +102,4 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		call.cutoff = cutoff
 		call.dispatch()
 	})
-}
-
-// GetTimestamp returns a cutoff at or above every write acknowledged in spans. It needs a majority
-// of each shard's replicas, but no leader.
-func (client *Client) GetTimestamp(ctx context.Context, spans ...Span) (Timestamp, error) {
-	converted := make([]*pb.Span, len(spans))
-	for index, span := range spans {
-		converted[index] = span.toProto()
-	}
-	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, converted, done) })
-}
-
-// requestTimestamp asks two nodes and takes the first timestamp. Waiting for one paused node
-// would raise the cutoff above the writes that are sent in the meantime.
-func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, done func(Timestamp, error)) {
-	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}}
-	var first keyspan.Span
-	if len(spans) > 0 {
-		first.Start = spans[0].Start
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	var isDone atomic.Bool
-	finish := func(response *pb.Response, err error) {
-		if isDone.CompareAndSwap(false, true) {
-			cancel()
-			done(Timestamp(response.GetGetTimestamp().GetTimestamp()), err)
-		}
-	}
-	primary, err := client.newCall(ctx, request, first)
-	if err != nil {
-		finish(nil, err)
-		return
-	}
-	secondary, err := client.newCall(ctx, request, first)
-	primary.done = finish
-	primary.dispatch()
-	if err == nil {
-		secondary.avoidsLeader = true
-		secondary.done = func(response *pb.Response, err error) {
-			if err == nil {
-				finish(response, nil)
-			}
-		}
-		secondary.dispatch()
-	}
 }

@@ -21,7 +21,7 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	cluster, err := client.Dial(ctx, client.Options{
-		Endpoints: app.endpoints, ClusterID: app.clusterID.Load(), TLS: tlsConfig, Timeout: app.timeout,
+		Endpoints: app.endpoints, ClusterID: app.clusterID.Load(), TLS: tlsConfig, Timeout: app.timeout, CutoffTimeout: app.cutoffTimeout,
 	})
 	if err == nil {
 		app.clusterID.CompareAndSwap(0, cluster.GetClusterID())

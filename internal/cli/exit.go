@@ -23,6 +23,7 @@ const (
 	exitPreconditionFailed = 5
 	exitPermissionDenied   = 6
 	exitCheckFailed        = 7
+	exitCutoffTimeout      = 8
 )
 
 // exitError is an error that selects the exit code.
@@ -56,6 +57,7 @@ var exitCodeByErrorCode = map[pb.ErrorCode]int{
 	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     exitOutcomeUnknown,
 	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: exitPreconditionFailed,
 	pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   exitPermissionDenied,
+	pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:      exitCutoffTimeout,
 }
 
 var exitCodeByStatusCode = map[codes.Code]int{

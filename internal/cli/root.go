@@ -18,6 +18,8 @@ import (
 
 	"github.com/wilvane/tidemark/internal/security"
 	"github.com/wilvane/tidemark/internal/server"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
 // defaultAddress is where a node listens, and where a command connects, unless told otherwise.
@@ -40,10 +42,11 @@ type app struct {
 	progressMutex  sync.Mutex
 	hooks          server.Hooks
 
-	endpoints    []string
-	outputFormat string
-	isHex        bool
-	timeout      time.Duration
+	endpoints     []string
+	outputFormat  string
+	isHex         bool
+	timeout       time.Duration
+	cutoffTimeout time.Duration
 	// certsDirectory is empty for plaintext connections.
 	certsDirectory, user string
 
@@ -126,6 +129,7 @@ func newRootCommand(app *app) *cobra.Command {
 	flags.StringVarP(&app.outputFormat, "output", "o", "table", "output format: table or json")
 	flags.BoolVar(&app.isHex, "hex", false, "keys and values are hexadecimal, in input and output")
 	flags.DurationVar(&app.timeout, "timeout", 30*time.Second, "time limit of each request, retries included")
+	flags.DurationVar(&app.cutoffTimeout, "cutoff-timeout", pb.DefaultCutoffTimeout, "time limit for fixing the default cutoff of a purge")
 	flags.StringVar(&app.certsDirectory, "certs-dir", "", "the `directory` of the certificates for mutual TLS (default: no TLS)")
 	flags.StringVar(&app.user, "user", security.AdminUser, "use this user's client certificate from --certs-dir")
 	root.PersistentPreRunE = func(*cobra.Command, []string) error {
@@ -170,6 +174,9 @@ func prepareCommands(parent *cobra.Command, onStart func()) {
 func (app *app) validateGlobalFlags() error {
 	if app.outputFormat != "table" && app.outputFormat != "json" {
 		return newInputError("--output is %q, expected table or json", app.outputFormat)
+	}
+	if app.cutoffTimeout <= 0 || app.cutoffTimeout > pb.MaxCutoffTimeout {
+		return newInputError("--cutoff-timeout is %s, expected a positive duration of at most %s", app.cutoffTimeout, pb.MaxCutoffTimeout)
 	}
 	if app.timeout <= 0 {
 		return newInputError("--timeout is %s, expected a positive duration", app.timeout)

@@ -77,7 +77,7 @@ func (call *Call) FindSegment(routes *Cache) Segment {
 
 // SelectTarget returns the node for the next attempt of a call of the given age, or zero, and whether
 // that node can serve it from one replica.
-func (call *Call) SelectTarget(segment Segment, connections Connections, age time.Duration, avoidsLeader bool) (identity.NodeID, bool) {
+func (call *Call) SelectTarget(segment Segment, connections Connections, age time.Duration) (identity.NodeID, bool) {
 	isUp := func(node identity.NodeID) bool {
 		_, isUp := connections.GetSilence(node)
 		return isUp
@@ -86,7 +86,7 @@ func (call *Call) SelectTarget(segment Segment, connections Connections, age tim
 	leaderSilence, isLeaderUp := connections.GetSilence(leader)
 	node := call.SelectNode(segment.Route, func(node identity.NodeID) bool {
 		if node == leader {
-			return isLeaderUp && !avoidsLeader
+			return isLeaderUp
 		}
 		silence, isUp := connections.GetSilence(node)
 		return isUp && silence < StallTimeout

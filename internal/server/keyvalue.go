@@ -94,6 +94,7 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 	}
 	post := func(callback func()) { server.loop.PostRequests(1, callback) }
 	return postAndWait(ctx, post, func(done func(*pb.Response, *pb.Error)) {
+		request.ShortenCutoffTimeout(server.getUptime() - startTime)
 		server.serve(request, func(response *pb.Response) {
 			server.releaseRequest(chargedBytes)
 			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)

@@ -248,6 +248,9 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
 	}
+	if config.Hooks.WrapClock != nil {
+		nodeConfig.Loop = skewedLoop{server.loop, timeSource}
+	}
 	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
 	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID), server.logger); err != nil {
 		return err
@@ -339,3 +342,11 @@ func (server *Server) describeStartup() string {
 	}
 	return "the node has just started"
 }
+
+// skewedLoop gives every part of the node, the failure detector included, the wall time of Hooks.WrapClock.
+type skewedLoop struct {
+	env.Loop
+	clock env.Clock
+}
+
+func (loop skewedLoop) GetWallTime() time.Time { return loop.clock.GetWallTime() }

@@ -145,7 +145,9 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 	clear(admitted)
 	stream.admitted = admitted[:0]
 	server.loop.PostRequests(len(posted), func() {
+		queueTime := server.getUptime() - startTime
 		for _, entry := range posted {
+			entry.request.ShortenCutoffTimeout(queueTime)
 			server.serve(entry.request, entry.respond)
 		}
 	})
