@@ -129,6 +129,9 @@ func (request *GetTimestampRequest) Validate() *Error {
 	if size := getSpanBytes(request.Spans); size > MaxBatchBytes {
 		return newInvalidError("spans has %d bytes, above the limit of %d", size, MaxBatchBytes)
 	}
+	if failure := validateCutoffTimeout("cutoff_timeout_nanoseconds", request.CutoffTimeoutNanoseconds); failure != nil {
+		return failure
+	}
 	return validateSpans("spans", request.Spans)
 }
 
@@ -219,6 +222,9 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
 	}
 	if failure := cmp.Or(ValidateText("purge.name", name), ValidateText("purge.cutoff_argument", argument)); failure != nil {
+		return failure
+	}
+	if failure := validateCutoffTimeout("purge.cutoff_timeout_nanoseconds", request.Purge.GetCutoffTimeoutNanoseconds()); failure != nil {
 		return failure
 	}
 	if failure := validateSpans("range_deletes", request.RangeDeletes); failure != nil {

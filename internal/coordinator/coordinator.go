@@ -29,8 +29,8 @@ const (
 )
 
 var (
-	shardMethod    = rpc.NewMethod[coordinatorpb.ShardRequest, coordinatorpb.ShardResponse](1)
-	announceMethod = rpc.NewMethod[coordinatorpb.Announcement, coordinatorpb.Announcement](2)
+	shardMethod = rpc.NewMethod[coordinatorpb.ShardRequest, coordinatorpb.ShardResponse](1)
+	probeMethod = rpc.NewMethod[coordinatorpb.Probe, coordinatorpb.Probe](2)
 )
 
 // Responder receives the response to a request, exactly once.
@@ -99,7 +99,9 @@ func New(options Options) *Coordinator {
 		suspects:      map[identity.NodeID]*suspect{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
-	announceMethod.Handle(options.Endpoint, coordinator.handleAnnouncement)
+	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
+		respond(probe)
+	})
 	options.Store.Subscribe(store.Observer{
 		OnLeaderState:    coordinator.observeLeaderState,
 		OnLeadershipLost: coordinator.observeLeadershipLost,
@@ -149,7 +151,7 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 	case request.Scan != nil:
 		job.serveScan(request.Scan, finish)
 	default:
-		job.findCutoff(request.GetTimestamp.GetSpans(), func(cutoff hlc.Timestamp, failure *pb.Error) {
+		coordinator.findCutoff(request.GetTimestamp, isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
 			if failure != nil {
 				finish(&pb.Response{Error: failure})
 				return

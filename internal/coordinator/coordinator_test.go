@@ -103,17 +103,18 @@ func TestCutoffNeedsAMajorityButNoLeader(t *testing.T) {
 	leader, _ := cluster.findLeader("k")
 	lagging := cluster.getNextNode(leader)
 	cluster.world.SetBlocked(leader.id, lagging.id, true)
+	leader.process.SetClockOffset(200 * time.Millisecond) // The voters' clocks do not cover the write.
 	commit := cluster.requireSuccess(leader, newPuts("k")).Write.CommitTimestamp
 	leader.process.Pause()
 	startTime := cluster.world.GetMonotonicTime()
-	require.Equal(t, commit, cluster.requireSuccess(lagging, newCutoffRequest("a", "z")).GetTimestamp.Timestamp)
+	require.LessOrEqual(t, commit, cluster.requireSuccess(lagging, newCutoffRequest("a", "z")).GetTimestamp.Timestamp)
 	require.Less(t, cluster.world.GetMonotonicTime()-startTime, 50*time.Millisecond, "simulated time")
 
 	second := cluster.getNextNode(lagging)
 	second.process.Kill()
 	cluster.getNextNode(second).process.Kill()
 	failure := cluster.startRequest(lagging, newCutoffRequest("a", "z"))().Error
-	require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.GetCode())
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, failure.GetCode())
 	require.Contains(t, failure.Message, "but 2 answered")
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
 // maxRouteCount limits the cached routes that a WRONG_SHARD response carries.
@@ -35,7 +36,7 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 	}
 	route := store.GetRoute(handler.shardID)
 	switch {
-	case route == nil || (request.GetHighestTimestamp && route.Shard.Id != request.ShardId):
+	case route == nil:
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
 	case request.Request != nil:
 		handler.serveRequest()
@@ -48,9 +49,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
 			return &coordinatorpb.ShardResponse{Timestamp: uint64(state.HighestTimestamp)}
 		})
-	case request.GetHighestTimestamp:
-		timestamp, failure := store.GetHighestTimestamp(handler.shardID, request.Generation)
-		handler.finish(&coordinatorpb.ShardResponse{Error: failure, Timestamp: uint64(timestamp)})
+	case request.GetVoterReport:
+		store.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
+			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})
+		})
 	case request.GetDecision != nil:
 		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
 			// Without a record, the write aborted, or every part that its commit needed is resolved.
@@ -63,10 +65,6 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:
 		handler.readState(nil, handler.checkReceipts)
-	case request.WaitForCommit != 0:
-		store.WaitForCommit(handler.shardID, hlc.Timestamp(request.WaitForCommit), func(failure *pb.Error) {
-			handler.finish(&coordinatorpb.ShardResponse{Error: failure})
-		})
 	default:
 		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d does not know the operation of a shard request", coordinator.options.NodeID)})

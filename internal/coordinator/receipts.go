@@ -16,7 +16,7 @@ import (
 // acknowledged before the call. It visits all shards, because any may be the home of a purge.
 func (coordinator *Coordinator) WaitForReceipts(done func(*pb.Error)) {
 	job := &job{coordinator: coordinator, timeout: requestTimeout}
-	job.findCutoff([]*pb.Span{pb.NewSpan(keyspan.Span{})}, func(highestCommit hlc.Timestamp, failure *pb.Error) {
+	coordinator.FindHighestTimestamp(keyspan.Span{}, func(highestCommit hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 			return

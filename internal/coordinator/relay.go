@@ -34,7 +34,7 @@ func (coordinator *Coordinator) checkReachable(node identity.NodeID) bool {
 	state := coordinator.suspects[node]
 	if state != nil && !state.isProbing {
 		state.isProbing = true
-		announceMethod.Call(coordinator.options.Endpoint, node, &coordinatorpb.Announcement{}, watchedTimeout/2, func(_ *coordinatorpb.Announcement, err error) {
+		probeMethod.Call(coordinator.options.Endpoint, node, &coordinatorpb.Probe{}, watchedTimeout/2, func(_ *coordinatorpb.Probe, err error) {
 			if state.isProbing = false; err == nil {
 				delete(coordinator.suspects, node)
 			}

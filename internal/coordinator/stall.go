@@ -74,7 +74,7 @@ func (job *job) pollVoters(segment routing.Segment, silentNode identity.NodeID) 
 	coordinator.options.Loop.Schedule(pollInterval, func() { delete(coordinator.isPolled, shardID) })
 	for _, replica := range descriptor.GetReplicas() {
 		if replica.IsVoter() && replica.GetNode() != silentNode {
-			request := &coordinatorpb.ShardRequest{Key: segment.Span.Start, End: segment.Span.End, GetHighestTimestamp: true}
+			request := &coordinatorpb.ShardRequest{Key: segment.Span.Start, End: segment.Span.End, GetVoterReport: true}
 			job.send(replica.GetNode(), segment.Route, request, attemptTimeout, func(*coordinatorpb.ShardResponse) {})
 		}
 	}

@@ -20,7 +20,7 @@ func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 		job.sendWrite(write, write.Cutoff, respond)
 		return
 	}
-	job.findCutoff(write.RangeDeletes, func(cutoff hlc.Timestamp, failure *pb.Error) {
+	job.coordinator.findCutoff(write.NewCutoffRequest().GetTimestamp, job.isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			respond(&pb.Response{Error: failure})
 			return

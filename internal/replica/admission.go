@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -28,8 +29,9 @@ type admissionState struct {
 
 type deferredProposal struct {
 	proposal
-	command   *shardpb.Command
-	byteCount int
+	command     *shardpb.Command
+	byteCount   int
+	arrivalTime time.Duration
 }
 
 // mustDeferWrite reports whether an unapplied entry may hold the write id, or move it to another shard.
@@ -53,15 +55,16 @@ func (replica *Replica) resumeProposals() {
 	waiting := leadership.admission.deferred
 	leadership.admission.deferred = nil
 	for _, deferred := range waiting {
-		if replica.leadership == leadership && deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id)) {
+		if replica.leadership == leadership && (!leadership.hasFreshFloor(deferred.arrivalTime) ||
+			deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id))) {
 			leadership.admission.deferred = append(leadership.admission.deferred, deferred)
 			continue
 		}
 		replica.host.proposalBytes -= deferred.byteCount
 		if deferred.write != nil {
-			replica.Write(deferred.write, deferred.respond)
+			replica.submitWrite(deferred.write, deferred.respond, deferred.arrivalTime)
 		} else {
-			replica.Propose(deferred.command, deferred.done)
+			replica.submitCommand(deferred.command, deferred.done, deferred.arrivalTime)
 		}
 	}
 }

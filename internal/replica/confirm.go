@@ -21,12 +21,18 @@ type confirmationState struct {
 	rounds  []confirmationRound
 	// lastRound numbers the rounds of this term.
 	lastRound uint64
+	// isFloorRequested asks for a round even without reads.
+	isFloorRequested bool
 }
 
 type confirmationRound struct {
 	number    uint64
 	startTime time.Duration
 	reads     []*read
+}
+
+func (confirmation *confirmationState) isRequested() bool {
+	return len(confirmation.arrived) > 0 || confirmation.isFloorRequested
 }
 
 func (confirmation *confirmationState) isOverdue(now, delay time.Duration) bool {
@@ -44,13 +50,14 @@ func (replica *Replica) requestConfirmation(read *read) {
 func (replica *Replica) startConfirmation() {
 	leadership := replica.leadership
 	confirmation := &leadership.confirmation
-	if len(confirmation.arrived) == 0 || !leadership.isReady {
+	if !confirmation.isRequested() || !leadership.isReady {
 		return
 	}
 	for _, read := range confirmation.arrived {
 		read.index = replica.hardState.Commit
 	}
 	isLarge := len(confirmation.arrived) >= minBroadcastReadCount
+	confirmation.isFloorRequested = false
 	confirmation.lastRound++
 	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
@@ -107,6 +114,8 @@ func (replica *Replica) completeRounds() {
 		for _, read := range round.reads {
 			replica.advanceRead(read)
 		}
+		leadership.renewFloor(round.startTime)
+		replica.resumeProposals()
 	}
 }
 

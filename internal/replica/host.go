@@ -98,6 +98,7 @@ type Stats struct {
 type Host struct {
 	HostOptions
 	stats     Stats
+	floor     floorState
 	encoder   encoder
 	latencies peerLatencies
 	// failoverCounts belongs to takeFailoverTurn, and lasts for one cycle.
@@ -151,6 +152,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
+	host.floor = recoverFloor(options.Log)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit = 8, 16
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
@@ -174,6 +176,7 @@ func (host *Host) SetDiskFull(isFull bool) { host.isDiskFull = isFull }
 
 // SendMessage sends message to the node of message.To.
 func (host *Host) SendMessage(message *Message) {
+	message.Floor = host.floor.timestamp
 	node, parts := message.To.GetNode(), host.encoder.encodeMessage(message)
 	if message.hasFlag(flagLazy) {
 		host.Transport.SendLazy(node, transport.ChannelReplica, parts...)

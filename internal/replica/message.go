@@ -79,6 +79,8 @@ type Message struct {
 	From, To identity.ReplicaID
 	// The incarnations are set on votes, vote requests and the messages of package rejoin.
 	senderIncarnation, receiverIncarnation rejoin.Incarnation
+	// Floor is that of the sender's node.
+	Floor hlc.Timestamp
 
 	Term, Index, LogTerm, MatchIndex, Nonce uint64
 	Timestamp                               hlc.Timestamp
@@ -108,6 +110,7 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if flags&flagIncarnations != 0 {
 		header = appendNumbers(header, uint64(message.senderIncarnation), uint64(message.receiverIncarnation))
 	}
+	header = appendNumbers(header, uint64(message.Floor))
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
 	if message.Kind != KindRaft {
@@ -185,6 +188,7 @@ func DecodeMessage(payload []byte) (Message, error) {
 		message.senderIncarnation = rejoin.Incarnation(decoder.readNumber())
 		message.receiverIncarnation = rejoin.Incarnation(decoder.readNumber())
 	}
+	message.Floor = hlc.Timestamp(decoder.readNumber())
 	if message.Kind == KindRaft {
 		message.Raft = decoder.readRaftMessage(&message)
 	} else {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,10 +31,15 @@ type proposedEntry struct {
 	firstTimestamp hlc.Timestamp
 	proposals      []proposal
 	byteCount      int
+	proposalTime   time.Duration
 }
 
 // Write proposes a validated write, whose cutoff the caller has bounded. respond runs on the loop.
 func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
+	replica.submitWrite(request, respond, replica.recordArrival())
+}
+
+func (replica *Replica) submitWrite(request *pb.WriteRequest, respond Responder, arrivalTime time.Duration) {
 	if failure := replica.checkLeader(); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
@@ -48,8 +54,8 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		respond(&pb.Response{Error: failure})
 		return
 	}
-	if mustDefer {
-		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
+	if mustDefer || !replica.leadership.hasFreshFloor(arrivalTime) {
+		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}, arrivalTime: arrivalTime})
 		return
 	}
 	admission.unapplied.addID(id)
@@ -64,6 +70,14 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
+	var arrivalTime time.Duration
+	if command.GetPrepare() != nil {
+		arrivalTime = replica.recordArrival()
+	}
+	replica.submitCommand(command, done, arrivalTime)
+}
+
+func (replica *Replica) submitCommand(command *shardpb.Command, done func(shard.Result), arrivalTime time.Duration) {
 	failure, prepare := replica.checkLeader(), command.GetPrepare()
 	if failure == nil && prepare != nil {
 		failure = replica.checkPrepare(prepare)
@@ -72,8 +86,9 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 		done(shard.Result{Error: failure})
 		return
 	}
-	if prepare != nil && !replica.leadership.isReady { // An unapplied entry may raise the GC threshold.
-		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command})
+	// Until the leader is ready, an unapplied entry may raise the GC threshold.
+	if prepare != nil && (!replica.leadership.isReady || !replica.leadership.hasFreshFloor(arrivalTime)) {
+		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command, arrivalTime: arrivalTime})
 		return
 	}
 	admission := &replica.leadership.admission
@@ -118,14 +133,17 @@ func (replica *Replica) hasProposal() bool {
 // finishEntry stamps the batch, registers its proposals and returns the entry's data.
 func (replica *Replica) finishEntry() []byte {
 	leadership, host := replica.leadership, replica.host
-	first := max(host.Clock.GetTimestamp(), replica.highestLogTimestamp+1, leadership.batch.GetMinTimestamp(), leadership.requestedTimestamp)
+	first := max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1,
+		leadership.batch.GetMinTimestamp(), leadership.requestedTimestamp)
 	count := len(leadership.batched)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
 	host.Clock.Observe(replica.highestLogTimestamp)
 	host.stats.ProposedEntries++
 	host.stats.ProposedCommands += uint64(count)
 	if count > 0 {
-		leadership.proposed = append(leadership.proposed, proposedEntry{firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize()})
+		leadership.proposed = append(leadership.proposed, proposedEntry{
+			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(), proposalTime: host.Loop.GetMonotonicTime(),
+		})
 		leadership.batched = make([]proposal, 0, count)
 	}
 	return leadership.batch.Finish(first)
@@ -155,6 +173,7 @@ func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Resu
 	leadership.proposed[0] = proposedEntry{}
 	leadership.proposed = leadership.proposed[1:]
 	replica.host.proposalBytes -= head.byteCount
+	leadership.renewFloor(head.proposalTime)
 	responses := make([]pb.Response, len(head.proposals))
 	for index, proposal := range head.proposals {
 		result := results[index]

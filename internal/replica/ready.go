@@ -17,7 +17,7 @@ func (replica *Replica) processChanges() {
 	if replica.leadership == nil {
 		return
 	}
-	if replica.hasProposal() || len(replica.leadership.confirmation.arrived) > 0 {
+	if replica.hasProposal() || replica.leadership.confirmation.isRequested() {
 		replica.choosePromptFollowers()
 		replica.proposeBatch()
 		replica.processReady()
@@ -189,6 +189,7 @@ func (replica *Replica) broadcastMessage(message Message) {
 
 // HandleMessage processes a message that is addressed to this replica.
 func (replica *Replica) HandleMessage(message *Message) {
+	replica.host.RaiseFloor(message.Floor)
 	if message.Kind == KindRemoved {
 		replica.host.Listener.OnRemoved(replica)
 		return

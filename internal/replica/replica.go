@@ -244,21 +244,6 @@ func (replica *Replica) GetRoute() *pb.Route {
 	return route
 }
 
-// GetHighestTimestamp is this voter's answer to GetTimestamp: a timestamp at or above every write
-// in its log, given that the shard's descriptor has the expected generation.
-func (replica *Replica) GetHighestTimestamp(generation uint64) (hlc.Timestamp, *pb.Error) {
-	switch actual := replica.state.Descriptor.Generation; {
-	case actual > generation:
-		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", actual, generation)
-	case actual < generation || len(replica.descriptorChangeIndexes) > 0:
-		replica.requestTimestamp(replica.highestLogTimestamp)
-		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has an unapplied descriptor change")
-	case !replica.rejoin.IsCurrent():
-		return 0, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is not verified")
-	}
-	return replica.highestLogTimestamp, nil
-}
-
 // newRoutingError returns an error that tells the caller what this replica knows about its shard.
 func (replica *Replica) newRoutingError(code pb.ErrorCode, format string, arguments ...any) *pb.Error {
 	failure := pb.NewError(code, "shard %d on node %d %s", replica.shardID, replica.host.Node, fmt.Sprintf(format, arguments...))

@@ -53,14 +53,13 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	group, ctx := errgroup.WithContext(stream.Context())
 	job := &verification{server: server, startTime: time.Now(), readTimestamp: request.ReadTimestamp, stream: stream}
 	if job.readTimestamp == 0 {
-		response, err := callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
-			server.node.Serve(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{span}}},
-				func(response *pb.Response) { done(response, response.Error) })
+		highest, err := callOnLoop(ctx, server, func(done func(hlc.Timestamp, *pb.Error)) {
+			server.node.Coordinator.FindHighestTimestamp(span.GetKeySpan(), done)
 		})
 		if err != nil {
 			return err
 		}
-		job.readTimestamp = response.GetTimestamp.Timestamp
+		job.readTimestamp = uint64(highest)
 	}
 	// One shard for every five nodes keeps about one digest running on each node.
 	memberCount, err := callOnLoop(ctx, server, func(done func(int, *pb.Error)) { done(len(server.listMembers()), nil) })

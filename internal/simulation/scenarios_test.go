@@ -296,6 +296,7 @@ func TestShardWithoutAQuorumDoesNotPinTheLog(t *testing.T) {
 		parameters.shardCount, parameters.budgets.LogBytes, parameters.budgets.SegmentBytes = 2, logBytes, 4<<10
 	}, func(scenario *scenario) {
 		leader := scenario.listVoters()[0]
+		scenario.putKey(1, 1) // An idle leader would log nothing without a quorum.
 		scenario.dropShardMessages(firstShard)
 		require.NotNil(scenario.t, scenario.tryWrite(scenario.makePut(1)))
 		for range 200 {

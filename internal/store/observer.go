@@ -5,10 +5,13 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
 // Observer receives events of the local replicas, the directory's included. Nil fields are skipped.
 type Observer struct {
+	// OnVoterReport reports what a replica contributes to a cutoff.
+	OnVoterReport func(*replica.Replica, *storepb.VoterReport)
 	// OnRoute reports a replica's new leader or descriptor.
 	OnRoute func(*pb.Route)
 	// OnLeaderState runs when a replica becomes a ready leader, and after each of its applies while

@@ -147,26 +147,6 @@ func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, rea
 	})
 }
 
-// WaitForCommit calls done with nil once the local replica has applied timestamp or a higher one.
-// Some replica must have logged timestamp. If that entry was lost, the leader logs another.
-func (store *Store) WaitForCommit(id identity.ShardID, timestamp hlc.Timestamp, done func(*pb.Error)) {
-	store.ObserveIssuedTimestamp(timestamp)
-	if target, failure := store.findReplica(id); failure != nil {
-		done(failure)
-	} else {
-		target.WaitUntilReadable(nil, timestamp, done)
-	}
-}
-
-// GetHighestTimestamp is one voter's answer to GetTimestamp.
-func (store *Store) GetHighestTimestamp(id identity.ShardID, generation uint64) (hlc.Timestamp, *pb.Error) {
-	target, failure := store.findReplica(id)
-	if failure != nil {
-		return 0, failure
-	}
-	return target.GetHighestTimestamp(generation)
-}
-
 // FindShard returns the data shard whose local replica contains key.
 func (store *Store) FindShard(key []byte) (identity.ShardID, bool) {
 	if local := store.findShard(key); local != nil && local.replica != nil {

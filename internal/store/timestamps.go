@@ -60,16 +60,14 @@ func (store *Store) ObserveIssuedTimestamp(timestamp hlc.Timestamp) {
 // getTimestampLimit returns the highest timestamp that is allowed on every local shard.
 func (store *Store) getTimestampLimit() hlc.Timestamp {
 	if clock := store.options.Clock; clock.HasReference() {
-		return max(store.timestamps.highestIssued, max(clock.GetPhysicalTime(), clock.GetReferenceTime()).Add(clock.GetMaxOffset()))
+		return max(store.getHighestIssued(), max(clock.GetPhysicalTime(), clock.GetReferenceTime()).Add(clock.GetMaxOffset()))
 	}
-	return store.timestamps.highestIssued
+	return store.getHighestIssued()
 }
 
-// GetTimeUntilAllowed returns how long it takes until every node allows timestamp by its clock
-// alone. That assumes that the nodes' reference times differ by at most half the maximum offset.
-func (store *Store) GetTimeUntilAllowed(timestamp hlc.Timestamp) time.Duration {
-	clock := store.options.Clock
-	return time.Duration(timestamp - min(timestamp, clock.GetReferenceTime().Add(clock.GetMaxOffset()/2)))
+// getHighestIssued includes the floor, which keeps a returned cutoff valid when no log holds its entry.
+func (store *Store) getHighestIssued() hlc.Timestamp {
+	return max(store.timestamps.highestIssued, store.host.GetFloor())
 }
 
 func (store *Store) isTimestampAllowed(target *replica.Replica, timestamp hlc.Timestamp) bool {
@@ -121,18 +119,23 @@ func (store *Store) pollTimestamps() {
 // pollReplies holds the reply of each node, or nil if its call failed.
 type pollReplies map[identity.NodeID]*storepb.HighestTimestamp
 
-// hasEveryQuorum reports whether a quorum of each shard in routes has replied, under the rules of
-// GetTimestamp. The replies then cover every timestamp that those shards had committed before the
-// poll. A stale route or node list can only make the result false.
+// hasEveryQuorum reports whether the replies cover every timestamp that the shards in routes had
+// committed or returned before the poll. A stale route or node list can only make the result false.
 func (replies pollReplies) hasEveryQuorum(routes *routing.Cache) bool {
 	return !slices.ContainsFunc(routes.GetSegments(keyspan.Span{}), func(segment routing.Segment) bool {
 		descriptor := segment.Route.GetShard()
-		return descriptor == nil || !descriptor.HasQuorum(func(id identity.ReplicaID) bool {
-			shards := replies[id.GetNode()].GetShards()
-			index, isFound := slices.BinarySearchFunc(shards, descriptor.Id, func(shard *storepb.ShardGeneration, id uint64) int { return cmp.Compare(shard.ShardId, id) })
-			return isFound && shards[index].Generation == descriptor.Generation
+		return !storepb.HasQuorum(descriptor, func(node identity.NodeID) *storepb.VoterReport {
+			reports := replies[node].GetReports()
+			if index, isFound := slices.BinarySearchFunc(reports, descriptor.Id, compareShardID); isFound {
+				return reports[index]
+			}
+			return nil
 		})
 	})
+}
+
+func compareShardID(report *storepb.VoterReport, id uint64) int {
+	return cmp.Compare(report.ShardId, id)
 }
 
 // finishTimestampPoll refuses the waiters whose timestamps no node has confirmed.
@@ -161,12 +164,42 @@ func (store *Store) handleTimestampPoll(_ identity.NodeID, _ *storepb.HighestTim
 	reply := &storepb.HighestTimestamp{}
 	for local := range store.listReplicas() {
 		store.ObserveIssuedTimestamp(local.replica.GetHighestLogTimestamp())
-		generation := local.replica.GetState().Descriptor.Generation
-		if _, failure := local.replica.GetHighestTimestamp(generation); failure == nil {
-			reply.Shards = append(reply.Shards, &storepb.ShardGeneration{ShardId: uint64(local.id), Generation: generation})
+		if report := store.makeVoterReport(local.replica); report != nil {
+			reply.Reports = append(reply.Reports, report)
 		}
 	}
-	slices.SortFunc(reply.Shards, func(left, right *storepb.ShardGeneration) int { return cmp.Compare(left.ShardId, right.ShardId) })
-	reply.Timestamp, reply.IsIncomplete = uint64(store.timestamps.highestIssued), len(reply.Shards) < len(store.shardsByID)
+	slices.SortFunc(reply.Reports, func(left, right *storepb.VoterReport) int { return compareShardID(left, right.ShardId) })
+	reply.Timestamp = uint64(store.getHighestIssued())
 	respond(reply)
+}
+
+// PollVoter raises the node's floor, and calls done once that is durable. done gets the report of the
+// local replica of shard id at the time of the call, or nil if there is no verified one.
+func (store *Store) PollVoter(id identity.ShardID, floor hlc.Timestamp, done func(*storepb.VoterReport)) {
+	var report *storepb.VoterReport
+	if voter, _ := store.findReplica(id); voter != nil {
+		report = store.makeVoterReport(voter)
+	}
+	store.host.SyncFloor(floor, func() { done(report) })
+}
+
+func (store *Store) makeVoterReport(voter *replica.Replica) *storepb.VoterReport {
+	status, isVerified := voter.GetVoterStatus()
+	if !isVerified {
+		return nil
+	}
+	timestamp := voter.GetHighestLogTimestamp()
+	if clock := store.options.Clock; clock.HasReference() {
+		timestamp = max(timestamp, clock.GetReferenceTime())
+	}
+	report := &storepb.VoterReport{
+		ShardId: uint64(voter.GetShardID()), ReplicaId: uint64(voter.GetID()), MinGeneration: status.MinGeneration,
+		CoversChildren: status.CoversChildren, Timestamp: uint64(timestamp), Term: status.Term, IsReadyLeader: status.IsReadyLeader,
+	}
+	for _, observer := range store.observers {
+		if observer.OnVoterReport != nil {
+			observer.OnVoterReport(voter, report)
+		}
+	}
+	return report
 }

@@ -9,6 +9,7 @@ package coordinatorpb
 import (
 	tidemarkpb "github.com/wilvane/tidemark/api/tidemarkpb"
 	shardpb "github.com/wilvane/tidemark/internal/shard/shardpb"
+	storepb "github.com/wilvane/tidemark/internal/store/storepb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -41,14 +42,13 @@ type ShardRequest struct {
 	Command *shardpb.Command `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
 	// Return the timestamp of a latest read of the shard's keys in [key, end).
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
-	// Return this voter's highest timestamp, if the shard has the sender's ID and generation.
-	GetHighestTimestamp bool `protobuf:"varint,10,opt,name=get_highest_timestamp,json=getHighestTimestamp,proto3" json:"get_highest_timestamp,omitempty"`
+	// Return the replica's report, once the node's floor is durably at or above floor.
+	GetVoterReport bool   `protobuf:"varint,10,opt,name=get_voter_report,json=getVoterReport,proto3" json:"get_voter_report,omitempty"`
+	Floor          uint64 `protobuf:"fixed64,13,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Return the decision on the cross-shard write whose home key is key.
 	GetDecision *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
 	// Fail while the shard has an unpublished receipt with a commit timestamp at or below this one.
 	CheckReceiptsThrough uint64 `protobuf:"fixed64,12,opt,name=check_receipts_through,json=checkReceiptsThrough,proto3" json:"check_receipts_through,omitempty"`
-	// Respond once the replica has applied this timestamp, which a voter has reported, or a higher one.
-	WaitForCommit uint64 `protobuf:"fixed64,13,opt,name=wait_for_commit,json=waitForCommit,proto3" json:"wait_for_commit,omitempty"`
 	// Return the result of the write whose home key is key, or no response if it has not been logged.
 	FindResult *ResultQuery `protobuf:"bytes,20,opt,name=find_result,json=findResult,proto3" json:"find_result,omitempty"`
 	// Fail while a cross-shard write that was logged at or below this timestamp is undecided. Otherwise
@@ -155,11 +155,18 @@ func (x *ShardRequest) GetGetReadTimestamp() bool {
 	return false
 }
 
-func (x *ShardRequest) GetGetHighestTimestamp() bool {
+func (x *ShardRequest) GetGetVoterReport() bool {
 	if x != nil {
-		return x.GetHighestTimestamp
+		return x.GetVoterReport
 	}
 	return false
+}
+
+func (x *ShardRequest) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetGetDecision() *tidemarkpb.RequestId {
@@ -172,13 +179,6 @@ func (x *ShardRequest) GetGetDecision() *tidemarkpb.RequestId {
 func (x *ShardRequest) GetCheckReceiptsThrough() uint64 {
 	if x != nil {
 		return x.CheckReceiptsThrough
-	}
-	return 0
-}
-
-func (x *ShardRequest) GetWaitForCommit() uint64 {
-	if x != nil {
-		return x.WaitForCommit
 	}
 	return 0
 }
@@ -332,12 +332,13 @@ type ShardResponse struct {
 	Routes []*tidemarkpb.Route    `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// The result of request, which has no error, or of find_result.
 	Response *tidemarkpb.Response `protobuf:"bytes,3,opt,name=response,proto3" json:"response,omitempty"`
-	// The prepare, read or highest timestamp.
+	// The prepare or read timestamp.
 	Timestamp uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The operation covered [key, covered_end). Empty means no bound.
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
-	IsInProgress  bool `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	IsInProgress  bool                 `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	VoterReport   *storepb.VoterReport `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,28 +415,34 @@ func (x *ShardResponse) GetIsInProgress() bool {
 	return false
 }
 
-// Announcement makes the receiver stamp later writes above a cutoff.
-type Announcement struct {
+func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
+	if x != nil {
+		return x.VoterReport
+	}
+	return nil
+}
+
+// Probe tests whether a node answers.
+type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Announcement) Reset() {
-	*x = Announcement{}
+func (x *Probe) Reset() {
+	*x = Probe{}
 	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Announcement) String() string {
+func (x *Probe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Announcement) ProtoMessage() {}
+func (*Probe) ProtoMessage() {}
 
-func (x *Announcement) ProtoReflect() protoreflect.Message {
+func (x *Probe) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -447,23 +454,16 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
-func (*Announcement) Descriptor() ([]byte, []int) {
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Announcement) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
 }
 
 var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileDescriptor
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\"\xd4\x05\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xb8\x05\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -475,12 +475,12 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12.\n" +
 	"\arequest\x18\a \x01(\v2\x14.tidemark.v1.RequestR\arequest\x124\n" +
 	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12,\n" +
-	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x122\n" +
-	"\x15get_highest_timestamp\x18\n" +
-	" \x01(\bR\x13getHighestTimestamp\x129\n" +
+	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12(\n" +
+	"\x10get_voter_report\x18\n" +
+	" \x01(\bR\x0egetVoterReport\x12\x14\n" +
+	"\x05floor\x18\r \x01(\x06R\x05floor\x129\n" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
-	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12&\n" +
-	"\x0fwait_for_commit\x18\r \x01(\x06R\rwaitForCommit\x12E\n" +
+	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
 	"findResult\x122\n" +
 	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12\x1c\n" +
@@ -493,7 +493,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xfd\x01\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc0\x02\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -501,9 +501,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
-	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\",\n" +
-	"\fAnnouncement\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestampB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
+	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
+	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"\a\n" +
+	"\x05ProbeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescOnce sync.Once
@@ -523,13 +523,14 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ResultQuery)(nil),          // 1: tidemark.coordinator.v1.ResultQuery
 	(*Relay)(nil),                // 2: tidemark.coordinator.v1.Relay
 	(*ShardResponse)(nil),        // 3: tidemark.coordinator.v1.ShardResponse
-	(*Announcement)(nil),         // 4: tidemark.coordinator.v1.Announcement
+	(*Probe)(nil),                // 4: tidemark.coordinator.v1.Probe
 	(*tidemarkpb.Request)(nil),   // 5: tidemark.v1.Request
 	(*shardpb.Command)(nil),      // 6: tidemark.shard.v1.Command
 	(*tidemarkpb.RequestId)(nil), // 7: tidemark.v1.RequestId
 	(*tidemarkpb.Error)(nil),     // 8: tidemark.v1.Error
 	(*tidemarkpb.Route)(nil),     // 9: tidemark.v1.Route
 	(*tidemarkpb.Response)(nil),  // 10: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),  // 11: tidemark.store.v1.VoterReport
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	5,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -541,11 +542,12 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	8,  // 6: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
 	9,  // 7: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
 	10, // 8: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	11, // 9: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }

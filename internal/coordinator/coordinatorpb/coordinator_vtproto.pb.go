@@ -10,6 +10,7 @@ import (
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	tidemarkpb "github.com/wilvane/tidemark/api/tidemarkpb"
 	shardpb "github.com/wilvane/tidemark/internal/shard/shardpb"
+	storepb "github.com/wilvane/tidemark/internal/store/storepb"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -92,9 +93,9 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x72
 	}
-	if m.WaitForCommit != 0 {
+	if m.Floor != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WaitForCommit))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Floor))
 		i--
 		dAtA[i] = 0x69
 	}
@@ -126,9 +127,9 @@ func (m *ShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.GetHighestTimestamp {
+	if m.GetVoterReport {
 		i--
-		if m.GetHighestTimestamp {
+		if m.GetVoterReport {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -372,6 +373,28 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VoterReport != nil {
+		if vtmsg, ok := interface{}(m.VoterReport).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.VoterReport)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.IsInProgress {
 		i--
 		if m.IsInProgress {
@@ -466,7 +489,7 @@ func (m *ShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Announcement) MarshalVT() (dAtA []byte, err error) {
+func (m *Probe) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -479,12 +502,12 @@ func (m *Announcement) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Announcement) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Probe) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -495,12 +518,6 @@ func (m *Announcement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Timestamp != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
-		i--
-		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -554,7 +571,7 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.GetReadTimestamp {
 		n += 2
 	}
-	if m.GetHighestTimestamp {
+	if m.GetVoterReport {
 		n += 2
 	}
 	if m.GetDecision != nil {
@@ -570,7 +587,7 @@ func (m *ShardRequest) SizeVT() (n int) {
 	if m.CheckReceiptsThrough != 0 {
 		n += 9
 	}
-	if m.WaitForCommit != 0 {
+	if m.Floor != 0 {
 		n += 9
 	}
 	if m.Relay != nil {
@@ -682,19 +699,26 @@ func (m *ShardResponse) SizeVT() (n int) {
 	if m.IsInProgress {
 		n += 2
 	}
+	if m.VoterReport != nil {
+		if size, ok := interface{}(m.VoterReport).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.VoterReport)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *Announcement) SizeVT() (n int) {
+func (m *Probe) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Timestamp != 0 {
-		n += 9
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -983,7 +1007,7 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 			m.GetReadTimestamp = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GetHighestTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GetVoterReport", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1000,7 +1024,7 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.GetHighestTimestamp = bool(v != 0)
+			m.GetVoterReport = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetDecision", wireType)
@@ -1057,13 +1081,13 @@ func (m *ShardRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaitForCommit", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
 			}
-			m.WaitForCommit = 0
+			m.Floor = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.WaitForCommit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Floor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 2 {
@@ -1628,6 +1652,50 @@ func (m *ShardResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInProgress = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterReport == nil {
+				m.VoterReport = &storepb.VoterReport{}
+			}
+			if unmarshal, ok := interface{}(m.VoterReport).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.VoterReport); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1650,7 +1718,7 @@ func (m *ShardResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Announcement) UnmarshalVT(dAtA []byte) error {
+func (m *Probe) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1673,22 +1741,12 @@ func (m *Announcement) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Announcement: wiretype end group for non-group")
+			return fmt.Errorf("proto: Probe: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Announcement: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Probe: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1989,7 +2047,7 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.GetReadTimestamp = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GetHighestTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GetVoterReport", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2006,7 +2064,7 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.GetHighestTimestamp = bool(v != 0)
+			m.GetVoterReport = bool(v != 0)
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetDecision", wireType)
@@ -2063,13 +2121,13 @@ func (m *ShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WaitForCommit", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Floor", wireType)
 			}
-			m.WaitForCommit = 0
+			m.Floor = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.WaitForCommit = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Floor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 2 {
@@ -2635,6 +2693,50 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsInProgress = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VoterReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.VoterReport == nil {
+				m.VoterReport = &storepb.VoterReport{}
+			}
+			if unmarshal, ok := interface{}(m.VoterReport).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.VoterReport); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2657,7 +2759,7 @@ func (m *ShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Probe) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2680,22 +2782,12 @@ func (m *Announcement) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Announcement: wiretype end group for non-group")
+			return fmt.Errorf("proto: Probe: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Announcement: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Probe: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
-			}
-			m.Timestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

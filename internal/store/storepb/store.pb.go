@@ -286,10 +286,8 @@ func (x *KeySpan) GetEnd() []byte {
 type HighestTimestamp struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// shards lacks one of the node's replicas. It serves callers that do not know that field.
-	IsIncomplete bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	// The replicas that are verified and have no unapplied descriptor change, by ascending shard ID.
-	Shards        []*ShardGeneration `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The reports of the node's verified replicas, by ascending shard ID.
+	Reports       []*VoterReport `protobuf:"bytes,2,rep,name=reports,proto3" json:"reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,42 +329,42 @@ func (x *HighestTimestamp) GetTimestamp() uint64 {
 	return 0
 }
 
-func (x *HighestTimestamp) GetIsIncomplete() bool {
+func (x *HighestTimestamp) GetReports() []*VoterReport {
 	if x != nil {
-		return x.IsIncomplete
-	}
-	return false
-}
-
-func (x *HighestTimestamp) GetShards() []*ShardGeneration {
-	if x != nil {
-		return x.Shards
+		return x.Reports
 	}
 	return nil
 }
 
-type ShardGeneration struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+// VoterReport is a verified replica's contribution to a cutoff. replica.VoterStatus describes its flags.
+type VoterReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ShardId        uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ReplicaId      uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	MinGeneration  uint64                 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
+	CoversChildren bool                   `protobuf:"varint,4,opt,name=covers_children,json=coversChildren,proto3" json:"covers_children,omitempty"`
+	// At or above every timestamp in the replica's checkpoint and log, and its peers' median clock.
+	Timestamp     uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	IsReadyLeader bool   `protobuf:"varint,7,opt,name=is_ready_leader,json=isReadyLeader,proto3" json:"is_ready_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardGeneration) Reset() {
-	*x = ShardGeneration{}
+func (x *VoterReport) Reset() {
+	*x = VoterReport{}
 	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardGeneration) String() string {
+func (x *VoterReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardGeneration) ProtoMessage() {}
+func (*VoterReport) ProtoMessage() {}
 
-func (x *ShardGeneration) ProtoReflect() protoreflect.Message {
+func (x *VoterReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -378,23 +376,58 @@ func (x *ShardGeneration) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardGeneration.ProtoReflect.Descriptor instead.
-func (*ShardGeneration) Descriptor() ([]byte, []int) {
+// Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
+func (*VoterReport) Descriptor() ([]byte, []int) {
 	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *ShardGeneration) GetShardId() uint64 {
+func (x *VoterReport) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
 	}
 	return 0
 }
 
-func (x *ShardGeneration) GetGeneration() uint64 {
+func (x *VoterReport) GetReplicaId() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *VoterReport) GetMinGeneration() uint64 {
+	if x != nil {
+		return x.MinGeneration
+	}
+	return 0
+}
+
+func (x *VoterReport) GetCoversChildren() bool {
+	if x != nil {
+		return x.CoversChildren
+	}
+	return false
+}
+
+func (x *VoterReport) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *VoterReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *VoterReport) GetIsReadyLeader() bool {
+	if x != nil {
+		return x.IsReadyLeader
+	}
+	return false
 }
 
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
@@ -420,16 +453,19 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x91\x01\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x12#\n" +
-	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\x12:\n" +
-	"\x06shards\x18\x03 \x03(\v2\".tidemark.store.v1.ShardGenerationR\x06shards\"L\n" +
-	"\x0fShardGeneration\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
+	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xf1\x01\n" +
+	"\vVoterReport\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generationB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12%\n" +
+	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12'\n" +
+	"\x0fcovers_children\x18\x04 \x01(\bR\x0ecoversChildren\x12\x1c\n" +
+	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12&\n" +
+	"\x0fis_ready_leader\x18\a \x01(\bR\risReadyLeaderB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -450,11 +486,11 @@ var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*DataLoss)(nil),         // 2: tidemark.store.v1.DataLoss
 	(*KeySpan)(nil),          // 3: tidemark.store.v1.KeySpan
 	(*HighestTimestamp)(nil), // 4: tidemark.store.v1.HighestTimestamp
-	(*ShardGeneration)(nil),  // 5: tidemark.store.v1.ShardGeneration
+	(*VoterReport)(nil),      // 5: tidemark.store.v1.VoterReport
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
-	5, // 1: tidemark.store.v1.HighestTimestamp.shards:type_name -> tidemark.store.v1.ShardGeneration
+	5, // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
