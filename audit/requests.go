@@ -117,6 +117,8 @@ func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.Re
 		case code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, time.Now().After(deadline), run.hasFailed.Load():
 			run.checkPromise(promiseRecovery, false, "a valid write got no final answer: %v", err)
 			return result
+		case code == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:
+			run.countEvents(cutoffTimeoutEvent, 1) // Like an application that sends no cutoff, it accepts a later one.
 		case code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 			run.countEvents("attempts retried without a known outcome", 1)
 			time.Sleep(10 * time.Millisecond)
@@ -124,14 +126,17 @@ func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.Re
 	}
 }
 
-// fetchCutoff returns zero if no majority answers within callTimeout.
-func (run *auditRun) fetchCutoff(spans []span) (cutoff uint64) {
-	_ = run.retryUntilSuccess(callTimeout, func() error {
-		response, _, err := sendRequest(run.pickNode(), &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}, attemptTimeout)
-		cutoff = response.GetGetTimestamp().GetTimestamp()
-		return err
-	})
-	return cutoff
+// cutoffTimeoutEvent counts the purges whose default cutoff was not fixed in time.
+const cutoffTimeoutEvent = "cutoff timeouts"
+
+// fetchCutoff makes one attempt, and returns zero if that fails.
+func (run *auditRun) fetchCutoff(spans []span) uint64 {
+	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}
+	response, _, err := sendRequest(run.pickNode(), request, attemptTimeout)
+	if getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT {
+		run.countEvents(cutoffTimeoutEvent, 1)
+	}
+	return response.GetGetTimestamp().GetTimestamp()
 }
 
 // runRead makes one attempt for each page, and records read if all succeed. A span of one key is a get.

@@ -45,7 +45,8 @@ func runOutage(harness *Harness) {
 	}
 	harness.ExpectTimedAtMost("drain_seconds", drainTime.Seconds(), 15)
 	harness.RecordMetric("refused_call_count", float64(measurement.OverloadedCount))
-	harness.ExpectAtMost("other_error_count", float64(measurement.ErrorCount-measurement.OverloadedCount), 0)
+	harness.RecordMetric("cutoff_timeout_count", float64(measurement.CutoffTimeoutCount))
+	harness.ExpectAtMost("other_error_count", float64(measurement.ErrorCount-measurement.OverloadedCount-measurement.CutoffTimeoutCount), 0)
 	harness.ExpectTimedAtMost("forwarded_requests_per_call", harness.SumCounter("coordinator_request_count", nodes...)/float64(callCount), 0.05)
 	harness.ExpectTimedAtMost("reads_per_read_call", harness.SumCounter("store_replicas_reads", nodes...)/float64(measurement.GetLatency("read").Count), 2)
 }

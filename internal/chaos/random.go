@@ -107,6 +107,7 @@ func runRandomFaults(harness *Harness) {
 	measurement := window.Stop()
 	harness.RecordMetric("fault_count", float64(faultCount))
 	harness.RecordMetric("acknowledged_row_count", float64(measurement.RowCount))
+	harness.RecordMetric("cutoff_timeout_count", float64(measurement.CutoffTimeoutCount))
 	harness.RecordMetric("failed_call_count", float64(measurement.ErrorCount))
 	harness.RecordMetric("unknown_outcome_count", float64(measurement.UnknownOutcomeCount))
 }

@@ -41,7 +41,7 @@ func (session *session) sendWriteUntil(ctx context.Context, write *workload.Writ
 	result, err := workload.WaitForResult(func(done func(client.WriteResult, error)) {
 		session.database.StartWrite(ctx, write, done)
 	})
-	workload.EndWriteRecord(record, session.getTime(), result, err)
+	workload.EndWriteRecord(record, session.getTime(), 0, result, err)
 	session.mutex.Lock()
 	defer session.mutex.Unlock()
 	session.history.Writes = append(session.history.Writes, *record)

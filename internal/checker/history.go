@@ -63,6 +63,8 @@ type Write struct {
 	Precondition       *Precondition
 	// HasDefaultCutoff means that the cutoff was obtained from the cluster after StartTime.
 	HasDefaultCutoff bool
+	// CutoffTime, if not zero, is a time by which the default cutoff was fixed. It covers no write sent later.
+	CutoffTime time.Duration
 	// Cutoff is the cutoff that was sent or, if none was, the one returned. It is zero only if
 	// there is no range delete, or if the outcome is unknown and the client did not learn it.
 	Cutoff  uint64
@@ -122,6 +124,8 @@ const (
 	KindStaleRead ViolationKind = "stale_read"
 	// KindTimestampOrder is a commit timestamp or cutoff that contradicts the order of the calls.
 	KindTimestampOrder ViolationKind = "timestamp_order"
+	// KindLateCutoff is a default cutoff that covers a write sent after it had to be fixed.
+	KindLateCutoff ViolationKind = "late_cutoff"
 	// KindMalformedScan is a scan whose rows are out of order, outside its span or above its limit.
 	KindMalformedScan ViolationKind = "malformed_scan"
 	// KindPrecondition is an acknowledged write whose precondition did not hold.

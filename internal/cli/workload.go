@@ -50,7 +50,7 @@ code is 7 if one differs. The run touches only tuple keys whose first element be
 and leaves its rows in place. Concurrent runs need different values of --generator-index.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config.ValueBytes = int(valueBytes)
+			config.ValueBytes, config.CutoffTimeout = int(valueBytes), app.cutoffTimeout
 			if err := errors.Join(config.Validate(), validateShardCount(cmp.Or(shardCount, 1))); err != nil {
 				return newInputError("%w", err)
 			}
@@ -170,7 +170,8 @@ func printWorkloadReport(writer io.Writer, report *workload.Report) {
 		fmt.Fprintf(writer, "Rows per read:\t%.1f%s\n", report.RowsPerRead, note)
 	}
 	if report.ErrorCount > 0 {
-		fmt.Fprintf(writer, "Errors:\t%d, of which %d have an unknown outcome; last: %s\n", report.ErrorCount, report.UnknownOutcomeCount, report.LastError)
+		fmt.Fprintf(writer, "Errors:\t%d, of which %d have an unknown outcome and %d are cutoff timeouts; last: %s\n",
+			report.ErrorCount, report.UnknownOutcomeCount, report.CutoffTimeoutCount, report.LastError)
 	}
 	if !report.IsReadBackComplete {
 		fmt.Fprintln(writer, "Read back:\tonly part of the checked tenants' rows")

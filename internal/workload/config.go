@@ -64,6 +64,8 @@ type Config struct {
 	// AuditInterval is the pause between audits, which are reads beside the profile's, at earlier
 	// timestamps and on named replicas. Zero disables them.
 	AuditInterval time.Duration
+	// CutoffTimeout is that of the database's client. Zero means the default.
+	CutoffTimeout time.Duration
 	// RecordsLateWrites fills the report's Check.LateWriteWindows.
 	RecordsLateWrites bool
 	// CheckerCommand, if set, is a command line that calls ServeChecker on its standard input and

@@ -40,10 +40,11 @@ type Measurement struct {
 	// LongestWriteMs also covers range deletes.
 	LongestWriteMs float64 `json:"longest_write_ms"`
 	RowsPerRead    float64 `json:"rows_per_read"`
-	// ErrorCount includes the two counts after it. A failed precondition is not an error.
+	// ErrorCount includes the three counts after it. A failed precondition is not an error.
 	ErrorCount          int64     `json:"error_count"`
 	UnknownOutcomeCount int64     `json:"unknown_outcome_count"`
 	OverloadedCount     int64     `json:"overloaded_count"`
+	CutoffTimeoutCount  int64     `json:"cutoff_timeout_count"`
 	LastError           string    `json:"last_error,omitempty"`
 	Operations          []Latency `json:"operations"`
 }
@@ -60,6 +61,7 @@ type counters struct {
 	errorCounts                          [operationCount]int64
 	rowCount, readRowCount               int64
 	unknownOutcomeCount, overloadedCount int64
+	cutoffTimeoutCount                   int64
 	lastError                            error
 }
 
@@ -87,10 +89,13 @@ func (counters *counters) recordCall(kind operation, latency time.Duration, rowC
 	case !errors.Is(err, client.ErrPreconditionFailed):
 		counters.errorCounts[kind]++
 		counters.lastError = err
-		if errors.Is(err, client.ErrOutcomeUnknown) {
+		switch {
+		case errors.Is(err, client.ErrOutcomeUnknown):
 			counters.unknownOutcomeCount++
-		} else if errors.Is(err, client.ErrOverloaded) {
+		case errors.Is(err, client.ErrOverloaded):
 			counters.overloadedCount++
+		case errors.Is(err, client.ErrCutoffTimeout):
+			counters.cutoffTimeoutCount++
 		}
 	}
 }
@@ -104,6 +109,7 @@ func (counters *counters) addCounters(other *counters) {
 	counters.readRowCount += other.readRowCount
 	counters.unknownOutcomeCount += other.unknownOutcomeCount
 	counters.overloadedCount += other.overloadedCount
+	counters.cutoffTimeoutCount += other.cutoffTimeoutCount
 	if other.lastError != nil {
 		counters.lastError = other.lastError
 	}
@@ -133,6 +139,7 @@ func (counters *counters) summarizeCalls(elapsed, cpuTime time.Duration) Measure
 		CPUMicrosecondsPerRow: divideOrZero(float64(cpuTime.Microseconds()), rowCount),
 		ServerCores:           divideOrZero(cpuTime.Seconds(), elapsed.Seconds()),
 		UnknownOutcomeCount:   counters.unknownOutcomeCount, OverloadedCount: counters.overloadedCount,
+		CutoffTimeoutCount: counters.cutoffTimeoutCount,
 	}
 	if counters.lastError != nil {
 		result.LastError = counters.lastError.Error()

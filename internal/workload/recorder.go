@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -127,7 +128,7 @@ func (recorder *recorder) beginWrite(request *request) recordedCall {
 }
 
 func (recorder *recorder) endWrite(call recordedCall, result client.WriteResult, err error) {
-	EndWriteRecord(call.write, time.Since(recorder.startTime), result, err)
+	EndWriteRecord(call.write, time.Since(recorder.startTime), recorder.config.CutoffTimeout, result, err)
 	recorder.endCall(call, func(record *encoder) { record.appendWrite(call.write) })
 }
 
@@ -150,8 +151,11 @@ func BeginWriteRecord(write *Write) *checker.Write {
 	return record
 }
 
-// EndWriteRecord adds the call's result to record.
-func EndWriteRecord(record *checker.Write, endTime time.Duration, result client.WriteResult, err error) {
+// EndWriteRecord adds the call's result to record. A zero cutoffTimeout is the client's default.
+func EndWriteRecord(record *checker.Write, endTime, cutoffTimeout time.Duration, result client.WriteResult, err error) {
+	if len(record.RangeDeletes) > 0 {
+		record.CutoffTime = record.StartTime + cmp.Or(cutoffTimeout, client.DefaultCutoffTimeout)
+	}
 	record.EndTime, record.Commit = endTime, uint64(result.CommitTimestamp)
 	if record.Cutoff == 0 {
 		record.Cutoff = uint64(result.Cutoff)

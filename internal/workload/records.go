@@ -40,6 +40,7 @@ func (output *encoder) appendWrite(write *checker.Write) {
 	output.appendFlag(true)
 	output.appendNumbers(uint64(write.StartTime), uint64(write.EndTime), write.Cutoff, write.Commit, uint64(write.Outcome))
 	output.appendFlag(write.HasDefaultCutoff)
+	output.appendNumbers(uint64(write.CutoffTime))
 	output.appendNumbers(uint64(len(write.Mutations)), uint64(len(write.RangeDeletes)))
 	for _, mutation := range write.Mutations {
 		appendKey(output, mutation.Key)
@@ -115,7 +116,8 @@ func (input *decoder) readWrite() *checker.Write {
 	write := &checker.Write{
 		StartTime: time.Duration(input.readNumber()), EndTime: time.Duration(input.readNumber()),
 		Cutoff: input.readNumber(), Commit: input.readNumber(), Outcome: checker.Outcome(input.readNumber()), HasDefaultCutoff: input.readFlag(),
-		Mutations: make([]checker.Mutation, input.readNumber()), RangeDeletes: make([]checker.Span, input.readNumber()),
+		CutoffTime: time.Duration(input.readNumber()),
+		Mutations:  make([]checker.Mutation, input.readNumber()), RangeDeletes: make([]checker.Span, input.readNumber()),
 	}
 	for index := range write.Mutations {
 		write.Mutations[index] = checker.Mutation{Key: input.cloneKey(), Value: checker.ValueHash(input.readNumber()), IsDelete: input.readFlag()}
