@@ -97,8 +97,7 @@ func (call *call) makeAttempt() {
 		return
 	}
 	// The Go client asks both the leader and a follower for a cutoff.
-	avoidsLeader := call.request.GetTimestamp != nil && cluster.random.IntN(2) == 0
-	node, isDirect := call.retry.SelectTarget(call.retry.FindSegment(client.routes), client, cluster.getTime()-call.startTime, avoidsLeader)
+	node, isDirect := call.retry.SelectTarget(call.retry.FindSegment(client.routes), client, cluster.getTime()-call.startTime)
 	if node == 0 {
 		cluster.world.Schedule(time.Microsecond, func() { call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute())) })
 		return
