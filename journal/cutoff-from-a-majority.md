@@ -33,3 +33,5 @@ should remove no write that is sent while it runs. Both must hold with wrong clo
 
 The highest logged timestamp is used, not the replica's clock. It is the lowest valid cutoff, so it
 leaves the most concurrent writes in place. On an idle shard the cutoff can therefore be old.
+
+The announcement, the refusal during descriptor changes and that last choice were [replaced](cutoff-fence.md).
