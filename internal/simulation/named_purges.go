@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -31,11 +32,16 @@ func (cluster *cluster) scheduleNamedPurges() {
 			return
 		}
 		write := cluster.drawWrite()
+		if len(write.Mutations) < 2 {
+			write = cluster.drawWrite()
+		}
 		write.Purge = &pb.PurgeOptions{Name: fmt.Sprint("job ", len(cluster.history.writes))}
 		if len(write.RangeDeletes) == 0 {
 			write.RangeDeletes = []*pb.Span{pb.NewSpan(keyspan.FromKey(cluster.drawKey()))}
 		}
-		if len(write.Mutations) > 0 && cluster.random.IntN(2) == 0 {
+		if len(write.Mutations) > 0 {
+			// The highest key is the least likely to be in the home shard.
+			slices.SortFunc(write.Mutations, func(left, right *pb.Mutation) int { return bytes.Compare(right.Key, left.Key) })
 			cluster.injectFaultAtDecision(write)
 		}
 		drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
@@ -65,10 +71,24 @@ func (cluster *cluster) injectFaultAtDecision(write *pb.WriteRequest) {
 			}
 			leaderID := identity.NodeID(routes.Find(write.Mutations[0].Key).GetLeaderNodeId())
 			if participant := cluster.findMachine(leaderID); participant != nil && participant != home {
-				cluster.world.Schedule(time.Nanosecond, func() { cluster.injectFault(participant) })
+				cluster.world.Schedule(time.Nanosecond, func() { cluster.delayParticipant(participant) })
 			}
 		}})
 	}
+}
+
+// delayParticipant prefers a pause, because most other faults would not delay the participant's next command.
+func (cluster *cluster) delayParticipant(participant *machine) {
+	if participant.node == nil || !cluster.isFaultPhase() || len(cluster.faults) == 0 {
+		return
+	}
+	if cluster.random.IntN(4) == 0 {
+		cluster.injectFault(participant)
+		return
+	}
+	duration := drawDuration(cluster.random, 100*time.Millisecond, time.Second)
+	cluster.printEvent("FAULT %s on node %d, a participant, for %v", FaultPause, participant.id, duration)
+	injectPause(participant, duration)
 }
 
 func (cluster *cluster) readFromBatch(write *pb.WriteRequest, mutation *pb.Mutation) {
@@ -120,7 +140,7 @@ func (client *client) sendWithReruns(write *pb.WriteRequest, deadline time.Durat
 		if rerun.Purge.RequiresClaim = cluster.random.IntN(2) == 0; rerun.Purge.RequiresClaim {
 			rerun.Cutoff = 0
 		}
-		cluster.world.Schedule(drawDuration(cluster.random, 3*time.Millisecond, time.Second), func() {
+		cluster.world.Schedule(drawDuration(cluster.random, 10*time.Millisecond, time.Second), func() {
 			other.sendWrite(rerun, cluster.getTime()+other.timeout, runs.handleResponse)
 		})
 	}
