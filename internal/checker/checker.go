@@ -61,6 +61,7 @@ func Check(history History) Report {
 	for index := range history.Reads {
 		checker.AddRead(&history.Reads[index])
 	}
+	checker.checkObservedOrder(history)
 	return checker.Finish()
 }
 
