@@ -1,0 +1,49 @@
+"""Client for Tidemark, a replicated storage engine with atomic range deletes."""
+
+from tidemark import tuples
+from tidemark._batch import Batch
+from tidemark._client import Client
+from tidemark._connection import load_credentials
+from tidemark._errors import (
+    BelowGCThresholdError,
+    ClosedError,
+    CutoffTimeoutError,
+    DiskFullError,
+    InvalidArgumentError,
+    NotFoundError,
+    OutcomeUnknownError,
+    OverloadedError,
+    PermissionDeniedError,
+    PreconditionFailedError,
+    TidemarkError,
+    UnavailableError,
+)
+from tidemark._types import Key, Page, Row, Span, WriteResult
+from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, Purge
+
+__all__ = [
+    "PURGE_STATE_COMMITTED",
+    "PURGE_STATE_ERASED",
+    "Batch",
+    "BelowGCThresholdError",
+    "Client",
+    "ClosedError",
+    "CutoffTimeoutError",
+    "DiskFullError",
+    "InvalidArgumentError",
+    "Key",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "Page",
+    "PermissionDeniedError",
+    "PreconditionFailedError",
+    "Purge",
+    "Row",
+    "Span",
+    "TidemarkError",
+    "UnavailableError",
+    "WriteResult",
+    "load_credentials",
+    "tuples",
+]

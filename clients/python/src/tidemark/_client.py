@@ -1,0 +1,236 @@
+"""Reads, writes and purge receipts."""
+
+import copy
+import math
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from datetime import datetime
+from types import EllipsisType
+from typing import Self
+
+import grpc
+from google.protobuf.message import Message
+
+from tidemark._batch import Batch
+from tidemark._connection import Connection, Response
+from tidemark._errors import CutoffTimeoutError, InvalidArgumentError, OutcomeUnknownError, OverloadedError, TidemarkError, UnavailableError
+from tidemark._retry import AttemptError, Retry, Sequencer
+from tidemark._types import (
+    Key,
+    Page,
+    Row,
+    Span,
+    WriteResult,
+    check_positive_integer,
+    check_seconds,
+    check_text,
+    check_type,
+    decode_span,
+    encode_key,
+    encode_span,
+    encode_timestamp,
+)
+from tidemark.proto import kv_pb2, purges_pb2
+
+_MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
+_ERASURE_POLL_SECONDS = 1.0
+
+
+class Client:
+    """A connection to one cluster. It is thread-safe, but a forked process needs its own.
+
+    A timestamp is an integer of Unix nanoseconds. Arguments also accept a datetime with a time zone.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        credentials: grpc.ChannelCredentials | None = None,
+        cluster_id: int | EllipsisType = ...,
+        timeout: float = 30,
+        cutoff_timeout: float = 0.25,
+    ) -> None:
+        """Connect to endpoints, the host:port of one or more nodes.
+
+        Only nodes of cluster_id serve calls; the default is the cluster that answers now.
+        timeout limits each call or page, retries included, and cutoff_timeout the wait for a default cutoff. Both are seconds.
+        """
+        if isinstance(endpoints, str) or not endpoints:
+            raise InvalidArgumentError(f"endpoints is {endpoints!r}, expected a non-empty list of host:port")
+        self._timeout = check_seconds("timeout", timeout, 600)
+        self._cutoff_timeout = min(check_seconds("cutoff_timeout", cutoff_timeout, 60), timeout)
+        self._sequencer = Sequencer()
+        self._connection = Connection(
+            [check_text("endpoint", endpoint) for endpoint in endpoints],
+            credentials,
+            0 if isinstance(cluster_id, EllipsisType) else check_positive_integer("cluster_id", cluster_id, 64),
+        )
+        try:
+            self._connection.find_cluster(Retry(timeout))
+        except BaseException:
+            self.close()
+            raise
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End the calls in progress, and release the connections."""
+        self._connection.close()
+
+    @property
+    def cluster_id(self) -> int:
+        """The cluster to which every call is bound."""
+        return self._connection.cluster_id
+
+    def put(self, key: Key, value: bytes) -> WriteResult:
+        """Store value under key."""
+        return self.write(Batch().put(key, value))
+
+    def delete(self, key: Key) -> WriteResult:
+        """Remove key."""
+        return self.write(Batch().delete(key))
+
+    def delete_range(self, *spans: Span, cutoff: int | datetime | EllipsisType = ..., name: str | EllipsisType = ...) -> WriteResult:
+        """Atomically remove the versions in spans at or below cutoff. See Batch.set_cutoff and Batch.set_purge_name.
+
+        Omit cutoff to cover every write acknowledged before the call. None is refused, since it may be a missing setting.
+        """
+        batch = Batch()
+        for span in spans:
+            batch.delete_range(span)
+        if not isinstance(cutoff, EllipsisType):
+            batch.set_cutoff(cutoff)
+        if not isinstance(name, EllipsisType):
+            batch.set_purge_name(name)
+        return self.write(batch)
+
+    def write(self, batch: Batch) -> WriteResult:
+        """Apply batch atomically and at most once. All attempts have the same cutoff."""
+        start_time, retry = time.monotonic(), Retry(self._timeout)
+        self._connection.check_open()
+        request = copy.deepcopy(check_type("batch", batch, Batch)._request)
+        _check_batch_size(request)
+        try:
+            if request.range_deletes and not request.cutoff:
+                self._set_default_cutoff(request, start_time)
+            while True:
+                # AttemptError means that no attempt with this ID will apply.
+                with self._sequencer.assign_id(request), suppress(AttemptError):
+                    result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
+                    return WriteResult(result.commit_timestamp, result.cutoff or None, result.purge_id or None, result.already_run)
+        except TidemarkError as failure:
+            error = OutcomeUnknownError(f"the write may have been applied: {failure}") if retry.may_have_applied else failure
+            error.cutoff = request.cutoff or None
+            raise error from None
+
+    def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float) -> None:
+        if request.purge.name:
+            request.purge.requires_claim, request.purge.cutoff_argument = True, "default"
+        try:
+            request.cutoff = self._connection.fetch_cutoff(request.range_deletes, start_time, self._cutoff_timeout)
+        except CutoffTimeoutError:
+            # A rerun of a named write needs no cutoff, because it has that of the first run.
+            if not request.purge.requires_claim:
+                raise
+
+    def get_timestamp(self, *spans: Span) -> int:
+        """Return a cutoff at or above every write acknowledged in spans, or raise CutoffTimeoutError."""
+        start_time = time.monotonic()
+        return self._connection.fetch_cutoff([encode_span(span) for span in spans], start_time, self._cutoff_timeout)
+
+    def get(self, key: Key, *, read_timestamp: int | datetime | None = None) -> Row | None:
+        """Return the row of key, or None if it is absent. By default the read sees every write acknowledged earlier."""
+        request = kv_pb2.GetRequest(key=encode_key("key", key), read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
+        response = self._read_message("KeyValue/Get", request, kv_pb2.GetResponse)
+        return Row(response.row.key, response.row.value, response.row.timestamp) if response.HasField("row") else None
+
+    def scan_page(self, span: Span, *, limit: int = 1000, reverse: bool = False, read_timestamp: int | datetime | None = None) -> Page:
+        """Return up to limit rows of span. A page also ends at about 1 MiB."""
+        request = kv_pb2.ScanRequest(
+            span=encode_span(span),
+            limit=check_positive_integer("limit", limit, 32),
+            reverse=check_type("reverse", reverse, bool),
+            read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
+        )
+        response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
+        remaining_span = decode_span(response.remaining_span) if response.HasField("remaining_span") else None
+        return Page([Row(row.key, row.value, row.timestamp) for row in response.rows], response.read_timestamp, remaining_span)
+
+    def scan(
+        self, span: Span, *, limit: int | None = None, reverse: bool = False, read_timestamp: int | datetime | None = None
+    ) -> Iterator[Row]:
+        """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
+        remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
+
+        def read_page(span: Span, remaining_count: int, read_timestamp: int | datetime | None) -> Page:
+            return self.scan_page(span, limit=min(remaining_count, 1000), reverse=reverse, read_timestamp=read_timestamp)
+
+        def iterate_rows(page: Page, remaining_count: int) -> Iterator[Row]:
+            while True:
+                yield from page.rows
+                remaining_count -= len(page.rows)
+                if page.remaining_span is None or remaining_count == 0:
+                    return
+                page = read_page(page.remaining_span, remaining_count, page.read_timestamp)
+
+        return iterate_rows(read_page(span, remaining_count, read_timestamp), remaining_count)
+
+    def get_purge(self, purge_id: str) -> purges_pb2.Purge:
+        """Return the receipt of WriteResult.purge_id, or raise NotFoundError."""
+        return self._read_message("Purges/GetPurge", purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id)), purges_pb2.Purge)
+
+    def get_named_purge(self, name: str) -> purges_pb2.Purge:
+        """Return the receipt of the purge with this name, or raise NotFoundError."""
+        return self._read_message("Purges/GetPurge", purges_pb2.GetPurgeRequest(name=check_text("name", name)), purges_pb2.Purge)
+
+    def list_purges(self, span: Span | None = None, *, committed_after: int | datetime | None = None) -> Iterator[purges_pb2.Purge]:
+        """Iterate over the receipts of the purges that overlap span, newest first. Without span it needs the monitor role.
+
+        The list has every acknowledged purge whose receipt has not expired, so it needs the leader of every shard.
+        """
+        request = purges_pb2.ListPurgesRequest(
+            span=None if span is None else encode_span(span),
+            committed_after=_encode_optional_timestamp("committed_after", committed_after),
+            wait_for_receipts=True,
+        )
+        while True:
+            response = self._read_message("Purges/ListPurges", request, purges_pb2.ListPurgesResponse)
+            yield from response.purges
+            if not response.next_page_token:
+                return
+            request.page_token = response.next_page_token
+
+    def wait_for_erasure(self, purge_id: str, *, timeout: float = math.inf) -> purges_pb2.Purge:
+        """Return the receipt once no file of any node holds a covered version. Raise TimeoutError after timeout seconds."""
+        request = purges_pb2.GetPurgeRequest(id=check_text("purge_id", purge_id))
+        deadline = time.monotonic() + check_seconds("timeout", timeout, math.inf)
+        while (remaining := deadline - time.monotonic()) > 0:
+            with suppress(UnavailableError, OverloadedError):
+                purge = self._connection.call_method("Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining)))
+                if purge.state == purges_pb2.PURGE_STATE_ERASED:
+                    return purge
+            time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
+        raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
+
+    def _read_message(self, method: str, request: Message, response_type: type[Response]) -> Response:
+        return self._connection.call_method(method, request, response_type, Retry(self._timeout))
+
+
+def _encode_optional_timestamp(parameter: str, value: int | datetime | None) -> int:
+    return 0 if value is None else encode_timestamp(parameter, value)
+
+
+def _check_batch_size(request: kv_pb2.WriteRequest) -> None:
+    """Refuse a batch that gRPC would reject at the transport, which cannot be told from a lost response."""
+    byte_count = sum(len(mutation.key) + len(mutation.value) + _OPERATION_BYTES for mutation in request.mutations)
+    byte_count += sum(len(span.start) + len(span.end) + _OPERATION_BYTES for span in request.range_deletes)
+    if byte_count == 0:
+        raise InvalidArgumentError("batch has no operations")
+    if byte_count > _MAX_BATCH_BYTES:
+        raise InvalidArgumentError(f"batch has {byte_count} bytes, above the limit of {_MAX_BATCH_BYTES}")

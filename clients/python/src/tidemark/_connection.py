@@ -1,0 +1,184 @@
+"""gRPC channels to the endpoints of one cluster."""
+
+import os
+import queue
+import random
+import time
+from collections.abc import Generator, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+import grpc
+from google.protobuf.message import Message
+from grpc_status import rpc_status
+
+from tidemark._errors import ClosedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError
+from tidemark._retry import AttemptError, Retry
+from tidemark._types import check_text
+from tidemark.proto import kv_pb2
+
+Response = TypeVar("Response", bound=Message)
+
+# The timeout of an attempt starts here, so that a paused node is left soon, and doubles after each round of the endpoints.
+_ATTEMPT_SECONDS = 4.0
+_MIN_BYTES_PER_SECOND = 1 << 20
+# How long the other endpoints may take to name their cluster once one has answered.
+_CLUSTER_CHECK_SECONDS = 1.0
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # An idle channel stays connected, so that a cutoff request does not wait for a handshake.
+    ("grpc.client_idle_timeout_ms", 2**31 - 1),
+]
+_STATUS_CODES = {
+    grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
+    grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
+    grpc.StatusCode.UNAUTHENTICATED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
+}
+
+
+def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc.ChannelCredentials:
+    """Read ca.crt, client.USER.crt and client.USER.key, for mutual TLS."""
+    directory, name = Path(certs_directory), f"client.{check_text('user', user)}"
+    return grpc.ssl_channel_credentials(*((directory / file).read_bytes() for file in ("ca.crt", f"{name}.key", f"{name}.crt")))
+
+
+def _decode_failure(address: str, error: grpc.RpcError) -> AttemptError:
+    status, failure = rpc_status.from_call(error), kv_pb2.Error()
+    if status is not None and any(detail.Unpack(failure) for detail in status.details):
+        return AttemptError(failure.code, failure.message, failure.timestamp)
+    return AttemptError(_STATUS_CODES.get(error.code(), kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN), f"{address}: {error.details()}")
+
+
+class Connection:
+    """Sends calls to one endpoint until an attempt fails there. Thread-safe."""
+
+    def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
+        self.cluster_id = cluster_id
+        self._addresses = list(addresses)
+        self._channels = [
+            grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+            if credentials is None
+            else grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+            for address in addresses
+        ]
+        self._preferred_index = random.randrange(len(addresses))
+        self._process_id = os.getpid()
+        self._is_closed = False
+
+    def close(self) -> None:
+        self._is_closed = True
+        for channel in self._channels:
+            channel.close()
+
+    def check_open(self) -> None:
+        if self._is_closed:
+            raise ClosedError("the client is closed")
+        # A forked copy would reuse the request IDs of its parent.
+        if os.getpid() != self._process_id:
+            raise ClosedError(f"the client belongs to process {self._process_id}; create a new one after fork")
+
+    def find_cluster(self, retry: Retry) -> None:
+        """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters."""
+        request = kv_pb2.GetRoutesRequest(span=kv_pb2.Span(start=b"\x00", end=b"\x00\x00"))
+        addresses_by_cluster: dict[int, str] = {}
+        timeout = _CLUSTER_CHECK_SECONDS
+        while True:
+            failure = AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"no response from {', '.join(self._addresses)}")
+            for index, result in self._call_concurrently("KeyValue/GetRoutes", request, min(timeout, retry.get_remaining_seconds()), 0):
+                if isinstance(result, bytes):
+                    addresses_by_cluster[kv_pb2.GetRoutesResponse.FromString(result).cluster_id] = self._addresses[index]
+                    self._preferred_index = index
+                elif not failure.is_final:
+                    failure = result
+            if len(addresses_by_cluster) > 1:
+                raise InvalidArgumentError(f"the endpoints name several clusters: {addresses_by_cluster}")
+            if addresses_by_cluster:
+                (self.cluster_id,) = addresses_by_cluster
+                return
+            retry.wait_after_failure(failure)
+            timeout *= 2
+
+    def fetch_cutoff(self, spans: Sequence[kv_pb2.Span], start_time: float, timeout: float) -> int:
+        """Return a cutoff that arrived within timeout of start_time, a value of time.monotonic."""
+        deadline, reason = start_time + timeout, "no response"
+        request = kv_pb2.GetTimestampRequest(spans=spans, cutoff_timeout_nanoseconds=max(int(timeout * 1e9), 1))
+        with closing(self._call_concurrently("KeyValue/GetTimestamp", request, deadline - time.monotonic(), timeout / 10)) as results:
+            for index, result in results:
+                if isinstance(result, AttemptError):
+                    if result.is_final and result.code != kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT:
+                        raise result.to_public_error()
+                    reason = str(result)
+                elif time.monotonic() <= deadline:
+                    self._preferred_index = index
+                    return kv_pb2.GetTimestampResponse.FromString(result).timestamp
+        raise CutoffTimeoutError(
+            f"the default cutoff was not fixed within {timeout} s ({reason}); "
+            "nothing was removed, and a new call also covers the rows written since"
+        )
+
+    def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
+        """Send the same bytes until retry ends. Raise AttemptError, after the backoff, if a write needs a new request ID."""
+        encoded = request.SerializeToString()
+        timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
+        index = first_index = self._preferred_index
+        while True:
+            self.check_open()
+            try:
+                invoke = self._channels[index].unary_unary(f"/tidemark.v1.{method}")
+                response = invoke(encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=self._get_metadata())
+            except ValueError:  # gRPC raises this for a closed channel.
+                self.check_open()
+                raise
+            except grpc.RpcError as error:
+                if error.code() == grpc.StatusCode.NOT_FOUND:
+                    raise NotFoundError(error.details()) from None
+                failure = _decode_failure(self._addresses[index], error)
+            else:
+                self._preferred_index = index
+                return response_type.FromString(response)
+            if not failure.is_final:
+                index = self._preferred_index = (index + 1) % len(self._channels)
+            retry.wait_after_failure(failure)
+            if failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest):
+                raise failure
+            if index == first_index:
+                timeout *= 2
+
+    def _get_metadata(self) -> list[tuple[str, str]]:
+        return [("tidemark-cluster-id", str(self.cluster_id))]
+
+    def _call_concurrently(
+        self, method: str, request: Message, timeout: float, hedge_delay: float
+    ) -> Generator[tuple[int, bytes | AttemptError], None, None]:
+        """Call each endpoint once, and yield its index and result. The next call starts after a result or hedge_delay."""
+        self.check_open()
+        deadline, encoded = time.monotonic() + timeout, request.SerializeToString()
+        first_index, endpoint_count = self._preferred_index, len(self._channels)
+        unsent = [(first_index + offset) % endpoint_count for offset in reversed(range(endpoint_count))]
+        pending: dict[grpc.Future, int] = {}
+        completed: queue.SimpleQueue[grpc.Future] = queue.SimpleQueue()
+        try:
+            while (unsent or pending) and (remaining := deadline - time.monotonic()) > 0:
+                if unsent:
+                    invoke = self._channels[unsent[-1]].unary_unary(f"/tidemark.v1.{method}")
+                    future = invoke.future(encoded, timeout=remaining, metadata=self._get_metadata())
+                    pending[future] = unsent.pop()
+                    future.add_done_callback(completed.put)
+                try:
+                    future = completed.get(timeout=min(hedge_delay, remaining) if unsent else remaining)
+                except queue.Empty:
+                    continue
+                self.check_open()
+                index, error = pending.pop(future), future.exception()
+                yield index, future.result() if error is None else _decode_failure(self._addresses[index], error)
+        except ValueError:  # gRPC raises this for a closed channel.
+            self.check_open()
+            raise
+        finally:
+            for future in pending:
+                future.cancel()

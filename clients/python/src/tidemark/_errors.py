@@ -1,0 +1,54 @@
+"""The exceptions of the client."""
+
+
+class TidemarkError(Exception):
+    """The base class. A write that raises any subclass but OutcomeUnknownError was not applied, and never will be."""
+
+    timestamp: int | None = None
+    """The threshold of BelowGCThresholdError, or the key's timestamp of PreconditionFailedError."""
+    cutoff: int | None = None
+    """The cutoff of a failed range delete, if it was fixed. Pass it as cutoff to repeat the same delete."""
+
+
+class InvalidArgumentError(TidemarkError, ValueError):
+    """An argument has the wrong type, is empty or exceeds a limit."""
+
+
+class OutcomeUnknownError(TidemarkError):
+    """The write is applied wholly or not at all, possibly later."""
+
+
+class PreconditionFailedError(TidemarkError):
+    """The precondition of the batch did not hold."""
+
+
+class BelowGCThresholdError(TidemarkError):
+    """The read timestamp is older than the retained history."""
+
+
+class CutoffTimeoutError(TidemarkError):
+    """The default cutoff was not fixed in time. A new call also covers the rows that were written since."""
+
+
+class UnavailableError(TidemarkError):
+    """No node served the call before its timeout."""
+
+
+class OverloadedError(TidemarkError):
+    """A queue of the cluster stayed full until the timeout."""
+
+
+class DiskFullError(TidemarkError):
+    """The shard refuses puts until space is reclaimed."""
+
+
+class PermissionDeniedError(TidemarkError):
+    """The caller's roles do not permit the call."""
+
+
+class NotFoundError(TidemarkError):
+    """No receipt has the ID or name."""
+
+
+class ClosedError(TidemarkError):
+    """The client is closed, or was created by another process."""

@@ -1,0 +1,88 @@
+"""Request IDs, the classification of failed attempts, and backoff."""
+
+import random
+import secrets
+import threading
+import time
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from tidemark import _errors
+from tidemark.proto import kv_pb2
+
+_FINAL_ERRORS: dict[int, type[_errors.TidemarkError]] = {
+    kv_pb2.ERROR_CODE_INVALID_ARGUMENT: _errors.InvalidArgumentError,
+    kv_pb2.ERROR_CODE_PRECONDITION_FAILED: _errors.PreconditionFailedError,
+    kv_pb2.ERROR_CODE_BELOW_GC_THRESHOLD: _errors.BelowGCThresholdError,
+    kv_pb2.ERROR_CODE_REQUEST_EXPIRED: _errors.OutcomeUnknownError,
+    kv_pb2.ERROR_CODE_DISK_FULL: _errors.DiskFullError,
+    kv_pb2.ERROR_CODE_PERMISSION_DENIED: _errors.PermissionDeniedError,
+    kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT: _errors.CutoffTimeoutError,
+}
+_MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.005, 0.5
+
+
+class AttemptError(Exception):
+    """One failed attempt. An attempt without a response has the code OUTCOME_UNKNOWN."""
+
+    def __init__(self, code: int, message: str, timestamp: int = 0) -> None:
+        super().__init__(message)
+        self.code = code
+        self.timestamp = timestamp
+        self.is_final = code in _FINAL_ERRORS
+
+    def to_public_error(self) -> _errors.TidemarkError:
+        default = _errors.OverloadedError if self.code == kv_pb2.ERROR_CODE_OVERLOADED else _errors.UnavailableError
+        error = _FINAL_ERRORS.get(self.code, default)(str(self))
+        error.timestamp = self.timestamp or None
+        return error
+
+
+class Retry:
+    """The retry state of one call."""
+
+    def __init__(self, timeout: float) -> None:
+        self.may_have_applied = False
+        self._deadline = time.monotonic() + timeout
+        self._backoff = _MIN_BACKOFF_SECONDS
+
+    def get_remaining_seconds(self) -> float:
+        return max(self._deadline - time.monotonic(), 0)
+
+    def wait_after_failure(self, failure: AttemptError) -> None:
+        """Return when the next attempt is due. Raise the failure if it is final, or if the deadline comes first."""
+        if failure.code == kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN:
+            self.may_have_applied = True
+        elif failure.code in (kv_pb2.ERROR_CODE_PRECONDITION_FAILED, kv_pb2.ERROR_CODE_ABORTED):
+            # The cluster records these results under the request ID, so they hold for every attempt.
+            self.may_have_applied = False
+        delay = random.uniform(self._backoff / 2, self._backoff)
+        if failure.is_final or self.get_remaining_seconds() <= 2 * delay:
+            raise failure.to_public_error() from None
+        time.sleep(delay)
+        self._backoff = min(2 * self._backoff, _MAX_BACKOFF_SECONDS)
+
+
+class Sequencer:
+    """Assigns request IDs. Thread-safe."""
+
+    def __init__(self) -> None:
+        self._client_id = secrets.randbelow(2**64 - 1) + 1
+        self._lock = threading.Lock()
+        self._last_sequence = 0
+        self._unanswered: OrderedDict[int, None] = OrderedDict()
+
+    @contextmanager
+    def assign_id(self, request: kv_pb2.WriteRequest) -> Iterator[None]:
+        """Give request a new ID, whose result the cluster keeps until the context ends."""
+        with self._lock:
+            sequence = self._last_sequence = self._last_sequence + 1
+            self._unanswered[sequence] = None
+            request.lowest_unanswered_sequence = next(iter(self._unanswered))
+            request.id.CopyFrom(kv_pb2.RequestId(client_id=self._client_id, sequence=sequence, timestamp=time.time_ns()))
+        try:
+            yield
+        finally:
+            with self._lock:
+                del self._unanswered[sequence]

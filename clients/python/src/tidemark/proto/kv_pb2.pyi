@@ -1,0 +1,353 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ERROR_CODE_UNSPECIFIED: _ClassVar[ErrorCode]
+    ERROR_CODE_INVALID_ARGUMENT: _ClassVar[ErrorCode]
+    ERROR_CODE_NOT_LEADER: _ClassVar[ErrorCode]
+    ERROR_CODE_WRONG_SHARD: _ClassVar[ErrorCode]
+    ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
+    ERROR_CODE_OVERLOADED: _ClassVar[ErrorCode]
+    ERROR_CODE_OUTCOME_UNKNOWN: _ClassVar[ErrorCode]
+    ERROR_CODE_PRECONDITION_FAILED: _ClassVar[ErrorCode]
+    ERROR_CODE_BELOW_GC_THRESHOLD: _ClassVar[ErrorCode]
+    ERROR_CODE_REQUEST_EXPIRED: _ClassVar[ErrorCode]
+    ERROR_CODE_ABORTED: _ClassVar[ErrorCode]
+    ERROR_CODE_CONFLICT: _ClassVar[ErrorCode]
+    ERROR_CODE_DISK_FULL: _ClassVar[ErrorCode]
+    ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
+    ERROR_CODE_CUTOFF_TIMEOUT: _ClassVar[ErrorCode]
+
+class ReplicaRole(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    REPLICA_ROLE_VOTER: _ClassVar[ReplicaRole]
+    REPLICA_ROLE_LEARNER: _ClassVar[ReplicaRole]
+    REPLICA_ROLE_INCOMING: _ClassVar[ReplicaRole]
+    REPLICA_ROLE_OUTGOING: _ClassVar[ReplicaRole]
+ERROR_CODE_UNSPECIFIED: ErrorCode
+ERROR_CODE_INVALID_ARGUMENT: ErrorCode
+ERROR_CODE_NOT_LEADER: ErrorCode
+ERROR_CODE_WRONG_SHARD: ErrorCode
+ERROR_CODE_UNAVAILABLE: ErrorCode
+ERROR_CODE_OVERLOADED: ErrorCode
+ERROR_CODE_OUTCOME_UNKNOWN: ErrorCode
+ERROR_CODE_PRECONDITION_FAILED: ErrorCode
+ERROR_CODE_BELOW_GC_THRESHOLD: ErrorCode
+ERROR_CODE_REQUEST_EXPIRED: ErrorCode
+ERROR_CODE_ABORTED: ErrorCode
+ERROR_CODE_CONFLICT: ErrorCode
+ERROR_CODE_DISK_FULL: ErrorCode
+ERROR_CODE_PERMISSION_DENIED: ErrorCode
+ERROR_CODE_CUTOFF_TIMEOUT: ErrorCode
+REPLICA_ROLE_VOTER: ReplicaRole
+REPLICA_ROLE_LEARNER: ReplicaRole
+REPLICA_ROLE_INCOMING: ReplicaRole
+REPLICA_ROLE_OUTGOING: ReplicaRole
+
+class Span(_message.Message):
+    __slots__ = ("start", "end", "unbounded_start", "unbounded_end")
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    UNBOUNDED_START_FIELD_NUMBER: _ClassVar[int]
+    UNBOUNDED_END_FIELD_NUMBER: _ClassVar[int]
+    start: bytes
+    end: bytes
+    unbounded_start: bool
+    unbounded_end: bool
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., unbounded_start: bool = ..., unbounded_end: bool = ...) -> None: ...
+
+class RequestId(_message.Message):
+    __slots__ = ("client_id", "sequence", "timestamp")
+    CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    client_id: int
+    sequence: int
+    timestamp: int
+    def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class Mutation(_message.Message):
+    __slots__ = ("key", "value", "delete")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    delete: bool
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., delete: bool = ...) -> None: ...
+
+class Precondition(_message.Message):
+    __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    IF_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
+    IF_NOT_PURGED_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    if_timestamp: int
+    if_absent: bool
+    if_not_purged: PurgeMatch
+    def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ..., if_absent: bool = ..., if_not_purged: _Optional[_Union[PurgeMatch, _Mapping]] = ...) -> None: ...
+
+class PurgeMatch(_message.Message):
+    __slots__ = ("version_timestamp", "committed_after")
+    VERSION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    COMMITTED_AFTER_FIELD_NUMBER: _ClassVar[int]
+    version_timestamp: int
+    committed_after: int
+    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ...) -> None: ...
+
+class WriteRequest(_message.Message):
+    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    LOWEST_UNANSWERED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    MUTATIONS_FIELD_NUMBER: _ClassVar[int]
+    RANGE_DELETES_FIELD_NUMBER: _ClassVar[int]
+    CUTOFF_FIELD_NUMBER: _ClassVar[int]
+    PRECONDITION_FIELD_NUMBER: _ClassVar[int]
+    PURGE_FIELD_NUMBER: _ClassVar[int]
+    HOME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    id: RequestId
+    lowest_unanswered_sequence: int
+    mutations: _containers.RepeatedCompositeFieldContainer[Mutation]
+    range_deletes: _containers.RepeatedCompositeFieldContainer[Span]
+    cutoff: int
+    precondition: Precondition
+    purge: PurgeOptions
+    home_position: int
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ...) -> None: ...
+
+class PurgeOptions(_message.Message):
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
+    PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
+    CUTOFF_TIMEOUT_NANOSECONDS_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_CLAIM_FIELD_NUMBER: _ClassVar[int]
+    CUTOFF_ARGUMENT_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    allow_large: bool
+    principal: str
+    cutoff_timeout_nanoseconds: int
+    requires_claim: bool
+    cutoff_argument: str
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ...) -> None: ...
+
+class WriteResponse(_message.Message):
+    __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")
+    COMMIT_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    CUTOFF_FIELD_NUMBER: _ClassVar[int]
+    PURGE_ID_FIELD_NUMBER: _ClassVar[int]
+    ALREADY_RUN_FIELD_NUMBER: _ClassVar[int]
+    commit_timestamp: int
+    cutoff: int
+    purge_id: str
+    already_run: bool
+    def __init__(self, commit_timestamp: _Optional[int] = ..., cutoff: _Optional[int] = ..., purge_id: _Optional[str] = ..., already_run: bool = ...) -> None: ...
+
+class Row(_message.Message):
+    __slots__ = ("key", "value", "timestamp")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    timestamp: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class GetRequest(_message.Message):
+    __slots__ = ("key", "read_timestamp", "replica_node_id")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    read_timestamp: int
+    replica_node_id: int
+    def __init__(self, key: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ...) -> None: ...
+
+class GetResponse(_message.Message):
+    __slots__ = ("row", "read_timestamp")
+    ROW_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    row: Row
+    read_timestamp: int
+    def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+
+class ScanRequest(_message.Message):
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse")
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_FIELD_NUMBER: _ClassVar[int]
+    span: Span
+    read_timestamp: int
+    replica_node_id: int
+    limit: int
+    reverse: bool
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ...) -> None: ...
+
+class ScanResponse(_message.Message):
+    __slots__ = ("rows", "read_timestamp", "remaining_span")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    read_timestamp: int
+    remaining_span: Span
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+
+class ScanPage(_message.Message):
+    __slots__ = ("encoded_rows", "read_timestamp", "remaining_span", "row_count")
+    ENCODED_ROWS_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    encoded_rows: bytes
+    read_timestamp: int
+    remaining_span: Span
+    row_count: int
+    def __init__(self, encoded_rows: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ...) -> None: ...
+
+class GetTimestampRequest(_message.Message):
+    __slots__ = ("spans", "cutoff_timeout_nanoseconds")
+    SPANS_FIELD_NUMBER: _ClassVar[int]
+    CUTOFF_TIMEOUT_NANOSECONDS_FIELD_NUMBER: _ClassVar[int]
+    spans: _containers.RepeatedCompositeFieldContainer[Span]
+    cutoff_timeout_nanoseconds: int
+    def __init__(self, spans: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ...) -> None: ...
+
+class GetTimestampResponse(_message.Message):
+    __slots__ = ("timestamp",)
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
+
+class Request(_message.Message):
+    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "principal")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    DIRECT_FIELD_NUMBER: _ClassVar[int]
+    WRITE_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    direct: bool
+    write: WriteRequest
+    get: GetRequest
+    scan: ScanRequest
+    get_timestamp: GetTimestampRequest
+    principal: str
+    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
+
+class Response(_message.Message):
+    __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp")
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    WRITE_FIELD_NUMBER: _ClassVar[int]
+    GET_FIELD_NUMBER: _ClassVar[int]
+    SCAN_FIELD_NUMBER: _ClassVar[int]
+    GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    tag: int
+    error: Error
+    write: WriteResponse
+    get: GetResponse
+    scan: ScanPage
+    get_timestamp: GetTimestampResponse
+    def __init__(self, tag: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanPage, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampResponse, _Mapping]] = ...) -> None: ...
+
+class RequestBatch(_message.Message):
+    __slots__ = ("requests",)
+    REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    requests: _containers.RepeatedCompositeFieldContainer[Request]
+    def __init__(self, requests: _Optional[_Iterable[_Union[Request, _Mapping]]] = ...) -> None: ...
+
+class ResponseBatch(_message.Message):
+    __slots__ = ("responses", "batch_interval_microseconds")
+    RESPONSES_FIELD_NUMBER: _ClassVar[int]
+    BATCH_INTERVAL_MICROSECONDS_FIELD_NUMBER: _ClassVar[int]
+    responses: _containers.RepeatedCompositeFieldContainer[Response]
+    batch_interval_microseconds: int
+    def __init__(self, responses: _Optional[_Iterable[_Union[Response, _Mapping]]] = ..., batch_interval_microseconds: _Optional[int] = ...) -> None: ...
+
+class Error(_message.Message):
+    __slots__ = ("code", "message", "routes", "timestamp")
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    code: ErrorCode
+    message: str
+    routes: _containers.RepeatedCompositeFieldContainer[Route]
+    timestamp: int
+    def __init__(self, code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., timestamp: _Optional[int] = ...) -> None: ...
+
+class ReplicaDescriptor(_message.Message):
+    __slots__ = ("id", "role", "replaces_id")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    REPLACES_ID_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    role: ReplicaRole
+    replaces_id: int
+    def __init__(self, id: _Optional[int] = ..., role: _Optional[_Union[ReplicaRole, str]] = ..., replaces_id: _Optional[int] = ...) -> None: ...
+
+class ShardDescriptor(_message.Message):
+    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    START_FIELD_NUMBER: _ClassVar[int]
+    END_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    REPLICAS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_REPLICA_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    start: bytes
+    end: bytes
+    generation: int
+    replicas: _containers.RepeatedCompositeFieldContainer[ReplicaDescriptor]
+    next_replica_sequence: int
+    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ...) -> None: ...
+
+class Route(_message.Message):
+    __slots__ = ("shard", "leader_node_id", "term")
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    LEADER_NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    shard: ShardDescriptor
+    leader_node_id: int
+    term: int
+    def __init__(self, shard: _Optional[_Union[ShardDescriptor, _Mapping]] = ..., leader_node_id: _Optional[int] = ..., term: _Optional[int] = ...) -> None: ...
+
+class NodeAddress(_message.Message):
+    __slots__ = ("node_id", "address")
+    NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    ADDRESS_FIELD_NUMBER: _ClassVar[int]
+    node_id: int
+    address: str
+    def __init__(self, node_id: _Optional[int] = ..., address: _Optional[str] = ...) -> None: ...
+
+class GetRoutesRequest(_message.Message):
+    __slots__ = ("span",)
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    span: Span
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+
+class GetRoutesResponse(_message.Message):
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp")
+    ROUTES_FIELD_NUMBER: _ClassVar[int]
+    NODES_FIELD_NUMBER: _ClassVar[int]
+    NODE_ID_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    routes: _containers.RepeatedCompositeFieldContainer[Route]
+    nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
+    node_id: int
+    cluster_id: int
+    clock_timestamp: int
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,119 @@
+"""Retries, through a proxy that loses the responses of a real cluster or replaces them with errors."""
+
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import Any
+
+import grpc
+import pytest
+from conftest import Cluster
+from google.rpc import status_pb2  # type: ignore[import-untyped, unused-ignore]
+from grpc_status import rpc_status
+
+import tidemark
+from tidemark import Client, Span
+from tidemark._retry import Sequencer
+from tidemark.proto import kv_pb2
+
+
+@dataclass
+class Proxy:
+    channel: Any
+    # The outcomes of the next writes: an error code, or a function that runs after the write, whose response is then lost.
+    faults: list[kv_pb2.ErrorCode | Callable[[], object]] = field(default_factory=list)
+    writes: list[kv_pb2.WriteRequest] = field(default_factory=list)
+    cutoff_count: int = 0
+    clock_offset: float = 0
+    cutoff_duration: float = 0
+
+    def service(self, details: Any) -> Any:
+        return grpc.unary_unary_rpc_method_handler(lambda request, context: self.forward_call(details.method, request, context))
+
+    def forward_call(self, method: str, request: bytes, context: Any) -> Any:
+        if method.endswith("/GetTimestamp"):
+            self.cutoff_count += 1
+            self.clock_offset += self.cutoff_duration
+        if method.endswith("/Write"):
+            self.writes.append(kv_pb2.WriteRequest.FromString(request))
+            if self.faults:
+                fault, status = self.faults.pop(0), status_pb2.Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="injected")
+                if callable(fault):
+                    self.channel.unary_unary(method)(request)
+                    fault()
+                else:
+                    status.details.add().Pack(kv_pb2.Error(code=fault, message="injected"))
+                context.abort_with_status(rpc_status.to_status(status))
+        return self.channel.unary_unary(method)(request)
+
+
+@pytest.fixture
+def proxy(cluster: Cluster) -> Iterator[Proxy]:
+    with grpc.insecure_channel(cluster.addresses[0], [("grpc.enable_http_proxy", 0)]) as channel:
+        yield Proxy(channel)
+
+
+@pytest.fixture
+def proxied(proxy: Proxy) -> Iterator[Client]:
+    server = grpc.server(ThreadPoolExecutor(2), handlers=[proxy])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    with Client([f"127.0.0.1:{port}"], cutoff_timeout=20) as client:
+        yield client
+    server.stop(None).wait()
+
+
+def test_retried_put_does_not_restore_a_purged_row(client: Client, proxy: Proxy, proxied: Client) -> None:
+    proxy.faults = [lambda: client.delete_range(Span.from_prefix(b"retried-put/"))]
+    proxied.put(b"retried-put/1", b"")
+    assert len(proxy.writes) >= 2
+    assert client.get(b"retried-put/1") is None
+
+
+def test_retried_purge_keeps_its_cutoff_and_changes_its_id_only_after_an_abort(client: Client, proxy: Proxy, proxied: Client) -> None:
+    span = Span.from_prefix(b"retried-purge/")
+    client.put(b"retried-purge/old", b"")
+    proxy.faults = [kv_pb2.ERROR_CODE_OVERLOADED, kv_pb2.ERROR_CODE_ABORTED, lambda: client.put(b"retried-purge/new", b"")]
+    result = proxied.delete_range(span)
+    assert [(write.id.sequence, write.cutoff) for write in proxy.writes[:4]] == [(sequence, result.cutoff) for sequence in (1, 1, 2, 2)]
+    assert proxy.cutoff_count == 1
+    assert [row.key for row in client.scan(span)] == [b"retried-purge/new"]
+
+
+@pytest.mark.parametrize(
+    ("codes", "expected"),
+    [
+        ([kv_pb2.ERROR_CODE_CONFLICT, kv_pb2.ERROR_CODE_DISK_FULL], tidemark.DiskFullError),
+        ([kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT], tidemark.CutoffTimeoutError),
+        ([kv_pb2.ERROR_CODE_REQUEST_EXPIRED], tidemark.OutcomeUnknownError),
+        ([kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_DISK_FULL], tidemark.OutcomeUnknownError),
+        ([lambda: None, kv_pb2.ERROR_CODE_PERMISSION_DENIED], tidemark.OutcomeUnknownError),
+        ([kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_PRECONDITION_FAILED], tidemark.PreconditionFailedError),
+        ([kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_ABORTED, kv_pb2.ERROR_CODE_DISK_FULL], tidemark.DiskFullError),
+    ],
+)
+def test_write_is_reported_as_not_applied_only_if_no_attempt_was(
+    proxy: Proxy, proxied: Client, codes: list[Any], expected: type[tidemark.TidemarkError]
+) -> None:
+    proxy.faults = list(codes)
+    with pytest.raises(expected) as raised:
+        proxied.delete_range(Span.from_prefix(b"failed/"))
+    assert [write.cutoff for write in proxy.writes] == [raised.value.cutoff] * len(codes)
+
+
+def test_cutoff_that_is_late_by_the_callers_clock_is_not_used(proxy: Proxy, proxied: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    read_clock = time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: read_clock() + proxy.clock_offset)
+    proxy.cutoff_duration = 21
+    with pytest.raises(tidemark.CutoffTimeoutError) as raised:
+        proxied.delete_range(Span.from_prefix(b"late/"))
+    assert (raised.value.cutoff, proxy.cutoff_count, proxy.writes) == (None, 1, [])
+
+
+def test_unanswered_write_keeps_its_result_in_the_cluster() -> None:
+    sequencer, requests = Sequencer(), [kv_pb2.WriteRequest() for _ in range(3)]
+    with sequencer.assign_id(requests[0]), sequencer.assign_id(requests[1]):
+        pass
+    with sequencer.assign_id(requests[2]):
+        assert [request.lowest_unanswered_sequence for request in requests] == [1, 1, 3]
