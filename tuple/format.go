@@ -1,8 +1,12 @@
 package tuple
 
 import (
+	"bytes"
 	"fmt"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 // String lists the elements, separated by commas, with strings in double quotes.
@@ -25,4 +29,46 @@ func (elements Tuple) String() string {
 		}
 	}
 	return strings.Join(texts, ",")
+}
+
+// DescribeKey formats key for display, such as (12,"general"), and reports whether it is shown as a tuple. Text, and a key
+// that begins with a zero byte, is quoted even if it would decode.
+func DescribeKey(key []byte) (text string, isTuple bool) {
+	stem := bytes.TrimRight(key, "\x00")
+	isText := utf8.Valid(stem) && !bytes.ContainsFunc(stem, unicode.IsControl)
+	if elements, err := Unpack(key); err == nil && !isText && key[0] != codeNil {
+		return "(" + elements.String() + ")", true
+	}
+	return strconv.Quote(string(key)), false
+}
+
+// DescribeSpan formats [start, end) for display, and reports whether a bound is shown as a tuple. An empty end is unbounded.
+func DescribeSpan(start, end []byte) (text string, hasTuple bool) {
+	if _, tupleEnd := GetSpan(start); bytes.Equal(end, tupleEnd) {
+		if text, isTuple := DescribeKey(start); isTuple {
+			return "tuple " + text, true
+		}
+	}
+	startText, isStartTuple := describeBound(start)
+	endText, isEndTuple := describeBound(end)
+	if len(end) == 0 {
+		endText = "unbounded"
+	}
+	return "[" + startText + ", " + endText + ")", isStartTuple || isEndTuple
+}
+
+// describeBound is DescribeKey for a key that may end within an element, as shard boundaries do: (12)+"\x02gen".
+func describeBound(key []byte) (text string, isTuple bool) {
+	var decodedLength int
+	for input := (decoder{remaining: key}); len(input.remaining) > 0; decodedLength = len(key) - len(input.remaining) {
+		code := input.remaining[0]
+		input.remaining = input.remaining[1:]
+		if _, err := input.readElement(code, 0); err != nil {
+			break
+		}
+	}
+	if text, isTuple := DescribeKey(key[:decodedLength]); isTuple && decodedLength < len(key) {
+		return fmt.Sprintf("%s+%q", text, key[decodedLength:]), true
+	}
+	return DescribeKey(key)
 }

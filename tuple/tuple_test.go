@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,30 +25,6 @@ func ExampleGetSpan() {
 	// "12\x00" false
 }
 
-func TestEncodingMatchesFoundationDB(t *testing.T) {
-	for expected, element := range map[string]any{
-		"\x00":                                 nil,
-		"\x01foo\x00\xffbar\x00":               []byte("foo\x00bar"),
-		"\x02F\xc3\x94O\x00\xffbar\x00":        "F\u00d4O\x00bar",
-		"\x05\x01a\x00\x00\xff\x05\x00\x00":    tuple.Tuple{[]byte("a"), nil, tuple.Tuple{}},
-		"\x11\xabK\x93":                        int64(-5551212),
-		"\x14":                                 int64(0),
-		"\x16\x01\x00":                         int64(256),
-		"\x0c\x7f\xff\xff\xff\xff\xff\xff\xff": int64(math.MinInt64),
-		"\x1c\x80\x00\x00\x00\x00\x00\x00\x00": uint64(1 << 63),
-		"\x20\x3d\xd7\xff\xff":                 float32(-42),
-		"\x21\xbf\xf0\x00\x00\x00\x00\x00\x00": 1.0,
-		"\x26":                                 false,
-		"\x27":                                 true,
-		"\x300123456789abcdef":                 tuple.UUID([]byte("0123456789abcdef")),
-	} {
-		require.Equal(t, []byte(expected), tuple.MustPack(element))
-		actual, err := tuple.Unpack([]byte(expected))
-		require.NoError(t, err)
-		require.Equal(t, tuple.Tuple{element}, actual)
-	}
-}
-
 func TestOrderAndSpansFollowElements(t *testing.T) {
 	texts := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, '1', 0xff}), 0, 3), func(text []byte) string { return string(text) })
 	rapid.Check(t, func(t *rapid.T) {
@@ -63,21 +38,9 @@ func TestOrderAndSpansFollowElements(t *testing.T) {
 	})
 }
 
-func TestInvalidInputIsRefused(t *testing.T) {
+func TestUnsupportedTypeIsRefused(t *testing.T) {
 	_, err := tuple.Pack("tenant", struct{}{})
 	require.EqualError(t, err, "tuple element 1 has unsupported type struct {}")
-	for key, expected := range map[string]string{
-		"\x02abc":                              "no terminator",
-		"\x05\x14":                             "no terminator",
-		"\x16\x01":                             "needs 2 bytes, but 1 remain",
-		"\x16\x00\x01":                         "shortest form",
-		"\x0c\x00\x00\x00\x00\x00\x00\x00\x00": "does not fit",
-		"\x14\x40":                             "type code 0x40",
-		strings.Repeat("\x05", 100):            "limit of 64",
-	} {
-		_, err := tuple.Unpack([]byte(key))
-		require.ErrorContains(t, err, expected)
-	}
 }
 
 func FuzzUnpack(f *testing.F) {

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/tuple"
 )
 
 func init() { registerCommand(groupData, newBatchCommand) }
@@ -27,6 +29,8 @@ func newBatchCommand(app *app) *cobra.Command {
   {"op": "delete", "key": "a/2"}
   {"op": "delete_range", "start": "b/", "end": "c/"}
   {"op": "delete_range", "prefix": "d/"}
+  {"op": "put", "tuple": [12, "general", 7], "value": "hello"}
+  {"op": "delete_range", "tuple": [12, "random"]}
 
 The batch's puts survive its own range deletes.`,
 		Args: cobra.ExactArgs(1),
@@ -60,16 +64,17 @@ The batch's puts survive its own range deletes.`,
 
 // batchLine is one operation of a batch file.
 type batchLine struct {
-	Operation      string  `json:"op"`
-	Key            *string `json:"key"`
-	KeyHex         *string `json:"key_hex"`
-	Value          *string `json:"value"`
-	ValueHex       *string `json:"value_hex"`
-	Prefix         *string `json:"prefix"`
-	Start          string  `json:"start"`
-	End            string  `json:"end"`
-	UnboundedStart bool    `json:"unbounded_start"`
-	UnboundedEnd   bool    `json:"unbounded_end"`
+	Operation      string         `json:"op"`
+	Key            *string        `json:"key"`
+	KeyHex         *string        `json:"key_hex"`
+	Tuple          jsontext.Value `json:"tuple"`
+	Value          *string        `json:"value"`
+	ValueHex       *string        `json:"value_hex"`
+	Prefix         *string        `json:"prefix"`
+	Start          string         `json:"start"`
+	End            string         `json:"end"`
+	UnboundedStart bool           `json:"unbounded_start"`
+	UnboundedEnd   bool           `json:"unbounded_end"`
 }
 
 func (line *batchLine) hasBounds() bool {
@@ -112,6 +117,9 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, error) {
 // parseBatchLine returns the line as a write with one operation, which is not validated yet.
 func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 	hasValue := line.Value != nil || line.ValueHex != nil
+	if line.Tuple != nil && (line.Key != nil || line.KeyHex != nil || line.Prefix != nil) {
+		return nil, errors.New("tuple excludes key, key_hex and prefix")
+	}
 	switch line.Operation {
 	case "put", "delete":
 		mutation := &pb.Mutation{Delete: line.Operation == "delete"}
@@ -119,13 +127,13 @@ func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 			return nil, fmt.Errorf("op %q has a field that belongs to another op", line.Operation)
 		}
 		var err error
-		if mutation.Key, err = app.decodeData("key", line.Key, line.KeyHex); err == nil && !mutation.Delete {
+		if mutation.Key, err = app.parseBatchKey(line); err == nil && !mutation.Delete {
 			mutation.Value, err = app.decodeData("value", line.Value, line.ValueHex)
 		}
 		return &pb.WriteRequest{Mutations: []*pb.Mutation{mutation}}, err
 	case "delete_range":
-		if hasValue || line.Key != nil || line.KeyHex != nil || (line.Prefix != nil) == line.hasBounds() {
-			return nil, errors.New(`op "delete_range" takes either start and end, or prefix, and no other field`)
+		if hasValue || line.Key != nil || line.KeyHex != nil || (line.Prefix != nil || line.Tuple != nil) == line.hasBounds() {
+			return nil, errors.New(`op "delete_range" takes either start and end, or prefix, or tuple, and no other field`)
 		}
 		span, err := app.parseBatchSpan(line)
 		return &pb.WriteRequest{RangeDeletes: []*pb.Span{span}}, err
@@ -133,7 +141,19 @@ func (app *app) parseBatchLine(line *batchLine) (*pb.WriteRequest, error) {
 	return nil, fmt.Errorf("op is %q, expected put, delete or delete_range", line.Operation)
 }
 
+func (app *app) parseBatchKey(line *batchLine) ([]byte, error) {
+	if line.Tuple != nil {
+		return encodeJSONTuple(line.Tuple)
+	}
+	return app.decodeData("key", line.Key, line.KeyHex)
+}
+
 func (app *app) parseBatchSpan(line *batchLine) (*pb.Span, error) {
+	if line.Tuple != nil {
+		prefix, err := encodeJSONTuple(line.Tuple)
+		start, end := tuple.GetSpan(prefix)
+		return &pb.Span{Start: start, End: end}, err
+	}
 	if line.Prefix != nil {
 		if *line.Prefix == "" {
 			return nil, errors.New("prefix is empty")

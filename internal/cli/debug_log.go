@@ -142,7 +142,7 @@ func (app *app) describeCommand(command *shardpb.Command) string {
 func (app *app) describeLoggedWrite(write *pb.WriteRequest) string {
 	var parts []string
 	for _, span := range write.GetRangeDeletes() {
-		parts = append(parts, fmt.Sprintf("delete-range %s cutoff %d", app.formatSpan(span.GetKeySpan()), write.Cutoff))
+		parts = append(parts, fmt.Sprintf("delete-range %s cutoff %d", app.formatRawSpan(span.GetKeySpan()), write.Cutoff))
 	}
 	for _, mutation := range write.GetMutations() {
 		if mutation.Delete {

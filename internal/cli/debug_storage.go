@@ -81,7 +81,7 @@ func (app *app) dumpTable(path string, entryLimit uint64) (*tableDump, error) {
 	if err != nil {
 		return nil, err
 	}
-	dump := &tableDump{app.formatSpan(opened.Span), opened.EntryCount, opened.RawBytes, opened.FileBytes, opened.MinTimestamp, opened.MaxTimestamp, nil}
+	dump := &tableDump{app.formatRawSpan(opened.Span), opened.EntryCount, opened.RawBytes, opened.FileBytes, opened.MinTimestamp, opened.MaxTimestamp, nil}
 	var cursor table.Cursor
 	cursor.Open(opened, keyspan.Span{}, table.ModeBulk)
 	defer cursor.Close()
@@ -142,7 +142,7 @@ func newDebugManifestCommand(app *app) *cobra.Command {
 
 func (app *app) dumpCheckpoint(checkpoint *manifestpb.Checkpoint) (checkpointDump, error) {
 	dump := checkpointDump{
-		checkpoint.ShardId, checkpoint.ReplicaId, app.formatSpan(keyspan.Span{Start: checkpoint.Start, End: checkpoint.End}),
+		checkpoint.ShardId, checkpoint.ReplicaId, app.formatRawSpan(keyspan.Span{Start: checkpoint.Start, End: checkpoint.End}),
 		checkpoint.GcThreshold, checkpoint.ErasedThrough, []string{}, []tombstoneDump{},
 	}
 	for _, reference := range checkpoint.Tables {
@@ -154,7 +154,7 @@ func (app *app) dumpCheckpoint(checkpoint *manifestpb.Checkpoint) (checkpointDum
 			return dump, fmt.Errorf("shard %d: %w", checkpoint.ShardId, err)
 		}
 		for _, decoded := range tombstones {
-			dump.Tombstones = append(dump.Tombstones, tombstoneDump{app.formatSpan(decoded.Span), decoded.Cutoff, decoded.Commit})
+			dump.Tombstones = append(dump.Tombstones, tombstoneDump{app.formatRawSpan(decoded.Span), decoded.Cutoff, decoded.Commit})
 		}
 	}
 	return dump, nil

@@ -190,12 +190,17 @@ type purgePreview struct {
 	// IsInterrupted is set if Cutoff is that of an unfinished run with the same name.
 	IsInterrupted bool `json:"is_interrupted,omitempty"`
 	HadNoRows     bool `json:"had_no_rows,omitempty"`
+
+	// Unlike the JSON fields, these show tuple keys as tuples.
+	printedSpans                    []string
+	printedFirstKey, printedLastKey string
 }
 
 func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
 	preview := &purgePreview{Cutoff: cutoff}
 	for _, span := range spans {
-		preview.Spans = append(preview.Spans, app.formatSpan(span))
+		preview.Spans = append(preview.Spans, app.formatRawSpan(span))
+		preview.printedSpans = append(preview.printedSpans, app.formatSpan(span))
 	}
 	if err := app.checkNameAndLimits(ctx, preview, spans, flags); err != nil || preview.EarlierPurgeID != "" {
 		return preview, err
@@ -216,7 +221,7 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 				continue
 			}
 			if preview.RowCount == 0 {
-				preview.FirstKey = app.formatData(row.Key)
+				preview.FirstKey, preview.printedFirstKey = app.formatData(row.Key), app.describeKey(row.Key)
 			}
 			lastKey = row.Key
 			preview.RowCount++
@@ -224,7 +229,7 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 		}
 	}
 	if lastKey != nil {
-		preview.LastKey = app.formatData(lastKey)
+		preview.LastKey, preview.printedLastKey = app.formatData(lastKey), app.describeKey(lastKey)
 	}
 	return preview, nil
 }
@@ -268,14 +273,14 @@ func (app *app) checkNameAndLimits(ctx context.Context, preview *purgePreview, s
 }
 
 func (preview *purgePreview) print(writer io.Writer) {
-	for _, span := range preview.Spans {
+	for _, span := range preview.printedSpans {
 		printRow(writer, "Span:", span)
 	}
 	printRow(writer, "Cutoff:", formatTimestamp(preview.Cutoff))
 	printRow(writer, "Removes:", fmt.Sprintf("%s, %s", formatCount(preview.RowCount, "row"), formatByteCount(preview.ByteCount)))
 	if preview.RowCount > 0 {
-		printRow(writer, "First key:", preview.FirstKey)
-		printRow(writer, "Last key:", preview.LastKey)
+		printRow(writer, "First key:", preview.printedFirstKey)
+		printRow(writer, "Last key:", preview.printedLastKey)
 	}
 	if preview.EarlierPurgeID != "" {
 		printRow(writer, "Already run:", "as purge "+preview.EarlierPurgeID)

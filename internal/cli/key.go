@@ -1,10 +1,11 @@
 package cli
 
 import (
-	"errors"
-	"regexp"
+	"fmt"
 	"strconv"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -27,47 +28,33 @@ func (flags *keyFlags) parseKey(app *app, text string) ([]byte, error) {
 	return app.parseData("KEY", text)
 }
 
-var (
-	// tupleElement matches one element and the comma or end of text after it.
-	tupleElement = regexp.MustCompile(`^\s*("(?:[^"\\]|\\.)*"|[^,"]*[^,"\s])\s*(,|$)`)
-	integerLike  = regexp.MustCompile(`^[+-]?\d+$`)
-)
-
-// parseTuple encodes comma-separated elements: decimal integers, quoted strings with Go's escapes,
-// and other text as strings. An empty element is an error, since it may be an unset variable.
 func parseTuple(text string) ([]byte, error) {
-	var key []byte
-	for remaining, index := text, 1; ; index++ {
-		match := tupleElement.FindStringSubmatch(remaining)
-		if match == nil {
-			return nil, newInputError("--tuple %q: element %d is empty or wrongly quoted", text, index)
-		}
-		var err error
-		if key, err = appendTupleElement(key, match[1]); err != nil {
-			return nil, newInputError("--tuple %q: element %d: %w", text, index, err)
-		}
-		if match[2] == "" {
-			return key, nil
-		}
-		remaining = remaining[len(match[0]):]
+	key, err := tuple.ParseKey(text)
+	if err != nil {
+		return nil, newInputError("--tuple %q: %w", text, err)
 	}
+	return key, nil
 }
 
-func appendTupleElement(key []byte, element string) ([]byte, error) {
-	if element[0] == '"' {
-		text, err := strconv.Unquote(element)
-		return tuple.AppendString(key, text), err
+// encodeJSONTuple encodes a JSON array of strings and integers.
+func encodeJSONTuple(array jsontext.Value) (key []byte, err error) {
+	var elements []jsontext.Value
+	if json.Unmarshal(array, &elements) != nil || len(elements) == 0 {
+		return nil, fmt.Errorf("tuple is %.64s, expected a non-empty array", array)
 	}
-	if !integerLike.MatchString(element) {
-		return tuple.AppendString(key, element), nil
+	for index, element := range elements {
+		var text string
+		if element.Kind() == '"' && json.Unmarshal(element, &text) == nil {
+			key = tuple.AppendString(key, text)
+		} else if signed, err := strconv.ParseInt(string(element), 10, 64); err == nil {
+			key = tuple.AppendInt(key, signed)
+		} else if unsigned, err := strconv.ParseUint(string(element), 10, 64); err == nil {
+			key = tuple.AppendUint(key, unsigned)
+		} else {
+			return nil, fmt.Errorf("tuple element %d is %.64s, expected a string or a 64-bit integer", index+1, element)
+		}
 	}
-	if signed, err := strconv.ParseInt(element, 10, 64); err == nil && strconv.FormatInt(signed, 10) == element {
-		return tuple.AppendInt(key, signed), nil
-	}
-	if unsigned, err := strconv.ParseUint(element, 10, 64); err == nil && strconv.FormatUint(unsigned, 10) == element {
-		return tuple.AppendUint(key, unsigned), nil
-	}
-	return nil, errors.New("expected a 64-bit integer without a plus sign or leading zeros, or a string in double quotes")
+	return key, nil
 }
 
 func parseTupleSpan(text string) (keyspan.Span, error) {
@@ -86,4 +73,20 @@ func (app *app) formatKey(key []byte, isTuple bool) string {
 		return app.formatData(key)
 	}
 	return elements.String()
+}
+
+// describeKey formats a key for a message, as a tuple if it is one.
+func (app *app) describeKey(key []byte) string {
+	if text, isTuple := tuple.DescribeKey(key); isTuple && !app.isHex {
+		return text
+	}
+	return app.formatData(key)
+}
+
+// formatSpan formats a span for a terminal, with the bounds that are tuples as tuples.
+func (app *app) formatSpan(span keyspan.Span) string {
+	if text, hasTuple := tuple.DescribeSpan(span.Start, span.End); hasTuple && !app.isHex {
+		return text
+	}
+	return app.formatRawSpan(span)
 }

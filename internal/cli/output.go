@@ -131,8 +131,8 @@ func (app *app) encodeData(data []byte) (text, exactHex string) {
 	return quoteBinary(data), hex.EncodeToString(data)
 }
 
-// formatSpan formats a span for a terminal.
-func (app *app) formatSpan(span keyspan.Span) string {
+// formatRawSpan formats the bytes of the bounds, as JSON fields hold them.
+func (app *app) formatRawSpan(span keyspan.Span) string {
 	if !app.isHex {
 		return span.String()
 	}
