@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,17 +22,27 @@ const (
 // GetPurge returns the receipt of WriteResult.PurgeID, with its erasure state and what delays it.
 // It returns nil, without an error, if the cluster has no such receipt.
 func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, error) {
+	return callPurges(ctx, client, pb.PurgesClient.GetPurge, &pb.GetPurgeRequest{Id: purgeID})
+}
+
+// purgesMethod is a method expression of pb.PurgesClient.
+type purgesMethod[Request, Response any] func(pb.PurgesClient, context.Context, *Request, ...grpc.CallOption) (*Response, error)
+
+// callPurges repeats an idempotent call until a node answers it. NOT_FOUND gives nil without an error.
+func callPurges[Request, Response any](ctx context.Context, client *Client, method purgesMethod[Request, Response],
+	request *Request,
+) (*Response, error) {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, client.options.Timeout)
 		defer cancel()
 	}
 	for {
-		purge, err := client.fetchPurge(ctx, client.listRouteAddresses()[0], purgeID)
+		response, err := attemptPurgesCall(ctx, client, method, request)
 		message := status.Convert(err).Message()
 		switch code := status.Code(err); {
 		case err == nil, code == codes.NotFound:
-			return purge, nil
+			return response, nil
 		case code == codes.InvalidArgument:
 			return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s", message)
 		case isDenied(err):
@@ -43,15 +54,17 @@ func (client *Client) GetPurge(ctx context.Context, purgeID string) (*pb.Purge, 
 	}
 }
 
-func (client *Client) fetchPurge(ctx context.Context, address, purgeID string) (*pb.Purge, error) {
+func attemptPurgesCall[Request, Response any](ctx context.Context, client *Client, method purgesMethod[Request, Response],
+	request *Request,
+) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, purgeAttemptTimeout)
 	defer cancel()
-	channel, err := client.newChannel(address)
+	channel, err := client.newChannel(client.listRouteAddresses()[0])
 	if err != nil {
 		return nil, err
 	}
 	defer channel.Close()
-	return pb.NewPurgesClient(channel).GetPurge(ctx, &pb.GetPurgeRequest{Id: purgeID})
+	return method(pb.NewPurgesClient(channel), ctx, request)
 }
 
 // WaitForErasure returns the receipt once no file of any node holds a version that the purge covers.

@@ -744,8 +744,7 @@ type CreateHoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 128 bytes.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Required. A span with empty bounds holds every key.
-	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Span *Span  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
 	// Zero for the earliest timestamp at which the whole span is readable. An earlier one fails with
 	// BELOW_GC_THRESHOLD.
 	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`

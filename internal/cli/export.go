@@ -18,7 +18,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -88,6 +87,8 @@ type exporter struct {
 	rowCount  uint64
 	// isComplete is set if the file already has its footer.
 	isComplete bool
+	// renewalError is the last failure to renew the hold. It may be read once the hold is released.
+	renewalError error
 }
 
 type exportFlags struct {
@@ -103,7 +104,7 @@ func newExportCommand(app *app) *cobra.Command {
 		Use:   "export SPAN [FILE]",
 		Short: "Write the rows of a span at one timestamp as JSON Lines",
 		Long: "Write the rows of a span at one timestamp as JSON Lines, to FILE or standard output.\n" +
-			"A GC hold keeps that timestamp readable, and delays erasure, until the export ends.\n\n" + spanHelp,
+			"A hold keeps that timestamp readable, and delays erasure in the span, until the export ends.\n\n" + spanHelp,
 		Example: "  tidemark export --prefix acme/ acme.jsonl\n  tidemark export --prefix acme/ acme.jsonl --resume\n  tidemark export --all | zstd > backup.jsonl.zst",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -166,6 +167,9 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	}
 	releaseHold, err := export.holdTimestamp(ctx, time.Duration(flags.holdDuration))
 	if err != nil {
+		if file != nil && !flags.isResumed {
+			err = errors.Join(err, os.Remove(path)) // It is empty, and would be in the way of the next attempt.
+		}
 		return err
 	}
 	if err = export.writeLines(ctx, isNew); err == nil && file != nil {
@@ -175,7 +179,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if releaseHold(isResumable); isResumable {
 		return fmt.Errorf("%w; run the command again with --resume within %s", err, &flags.holdDuration)
 	} else if err != nil {
-		return err
+		return errors.Join(err, export.renewalError)
 	}
 	return export.printSummary(file == nil)
 }
@@ -247,54 +251,6 @@ func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp 
 	export.remaining.Start = keyspan.GetSuccessor(key)
 	export.rowCount++
 	return err
-}
-
-// holdTimestamp sets the export's GC hold, and renews it until the returned function is called.
-// That function releases it, unless isKept is set.
-func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duration) (release func(isKept bool), err error) {
-	app := export.app
-	purges, err := app.connectPurges()
-	if err != nil {
-		return nil, err
-	}
-	setHold := func(ctx context.Context, duration time.Duration) error {
-		_, err := callFleet(ctx, app, purges.ChangeSettings, &pb.ChangePurgeSettingsRequest{
-			HoldId: export.header.HoldID, HoldTimestamp: export.header.ReadTimestamp, HoldSeconds: uint32(min(duration/time.Second, 1<<31)),
-		})
-		return err
-	}
-	if err := setHold(ctx, duration); err != nil {
-		if ctx.Err() != nil || getExitCode(err) == exitInvalidInput {
-			return nil, fmt.Errorf("--hold: %w", err)
-		}
-		app.printProgress("The export has no GC hold, so it must end within the cluster's --history: %v", err)
-		if getExitCode(err) == exitPermissionDenied {
-			return func(bool) {}, nil
-		}
-	}
-	// Renewals are not canceled in flight, so that none can follow the release.
-	ctx = context.WithoutCancel(ctx)
-	stop, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		for {
-			select {
-			case <-stop:
-				return
-			case <-time.After(min(duration/4, time.Minute)):
-				_ = setHold(ctx, duration) // A read reports it if the hold lapses.
-			}
-		}
-	}()
-	return func(isKept bool) {
-		close(stop)
-		if <-stopped; isKept {
-			return
-		}
-		if err := setHold(ctx, 0); err != nil {
-			app.printProgress("The GC hold %s remains for up to %s: %v", export.header.HoldID, duration, err)
-		}
-	}, nil
 }
 
 func (export *exporter) writeLine(line *exportLine) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"strconv"
 	"strings"
 	"time"
 
@@ -55,10 +56,17 @@ type spanRecord struct {
 	EndHex   string `json:"end_hex,omitempty"`
 }
 
+func (app *app) makeSpanRecord(span *pb.Span) (record spanRecord) {
+	record.Start, record.StartHex = app.encodeData(span.Start)
+	record.End, record.EndHex = app.encodeData(span.End)
+	return record
+}
+
 type delayRecord struct {
 	Reason  string   `json:"reason"`
 	Message string   `json:"message"`
 	NodeIDs []uint32 `json:"node_ids,omitempty"`
+	Hold    string   `json:"hold,omitempty"`
 }
 
 // purgeRecord is the JSON form of a receipt.
@@ -84,14 +92,11 @@ func (app *app) makePurgeRecord(purge *pb.Purge) purgeRecord {
 		ErasureDeadline: purge.ErasureDeadline, ErasedTimestamp: purge.ErasedTimestamp, Delays: []delayRecord{},
 	}
 	for _, span := range purge.Spans {
-		var encoded spanRecord
-		encoded.Start, encoded.StartHex = app.encodeData(span.Start)
-		encoded.End, encoded.EndHex = app.encodeData(span.End)
-		record.Spans = append(record.Spans, encoded)
+		record.Spans = append(record.Spans, app.makeSpanRecord(span))
 	}
 	for _, delay := range purge.Delays {
 		reason := strings.ToLower(strings.TrimPrefix(delay.Reason.String(), "ERASURE_DELAY_REASON_"))
-		record.Delays = append(record.Delays, delayRecord{Reason: reason, Message: delay.Message, NodeIDs: delay.NodeIds})
+		record.Delays = append(record.Delays, delayRecord{Reason: reason, Message: delay.Message, NodeIDs: delay.NodeIds, Hold: delay.HoldName})
 	}
 	return record
 }
@@ -159,10 +164,12 @@ func (app *app) printPurgeList(ctx context.Context, request *pb.ListPurgesReques
 	}
 	var listed []*pb.Purge
 	var hasMore bool
+	var expiredThrough uint64
 	for page, err := range app.listPurgePages(ctx, purges, request) {
 		if err != nil {
 			return err
 		}
+		expiredThrough = page.ExpiredThrough
 		if listed = append(listed, page.Purges...); len(listed) >= limit {
 			listed, hasMore = listed[:limit], len(listed) > limit || page.NextPageToken != ""
 			break
@@ -175,7 +182,13 @@ func (app *app) printPurgeList(ctx context.Context, request *pb.ListPurgesReques
 	if hasMore && !app.isJSON() {
 		defer app.printProgress("Older purges exist; raise --limit to list them.")
 	}
-	return app.printResult(map[string]any{"purges": records, "has_more": hasMore}, func(writer io.Writer) {
+	result := map[string]any{"purges": records, "has_more": hasMore}
+	if expiredThrough > request.CommittedAfter {
+		if result["expired_through"] = strconv.FormatUint(expiredThrough, 10); !app.isJSON() {
+			defer app.printProgress("Receipts of purges that committed by %s have expired, and may be missing.", formatTime(expiredThrough))
+		}
+	}
+	return app.printResult(result, func(writer io.Writer) {
 		printRow(writer, "ID", "COMMITTED", "STATE", "WAITS FOR", "NAME", "BY", "SPANS")
 		for index, record := range records {
 			var reasons []string
@@ -214,20 +227,21 @@ func newPurgeStatusCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printPurge(command.Context(), purge)
+			return app.printPurge(command.Context(), purge, false)
 		},
 	}
 }
 
-func (app *app) printPurge(ctx context.Context, purge *pb.Purge) error {
+// printPurge prints a receipt. If requiresEmpty is set, it then fails unless the spans hold no row.
+func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty bool) error {
 	record, newerRows := app.makePurgeRecord(purge), "none"
-	newer, err := app.findNewerRow(ctx, purge)
-	if err != nil {
-		newerRows = fmt.Sprintf("unknown (%v)", err)
+	newer, readErr := app.findNewerRow(ctx, purge)
+	if readErr != nil {
+		newerRows = fmt.Sprintf("unknown (%v)", readErr)
 	} else if record.HasNewerRows = new(newer != nil); newer != nil {
 		newerRows = fmt.Sprintf("yes, such as %s, written at %s", app.formatData(newer.Key), formatTimestamp(newer.Timestamp))
 	}
-	return app.printResult(record, func(writer io.Writer) {
+	err := app.printResult(record, func(writer io.Writer) {
 		printRow(writer, "Purge ID:", record.PurgeID)
 		printRow(writer, "Name:", formatLabel(record.Name))
 		printRow(writer, "By:", formatLabel(record.Principal))
@@ -237,6 +251,9 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge) error {
 		printRow(writer, "Cutoff:", formatTimestamp(record.Cutoff))
 		printRow(writer, "Committed at:", formatTimestamp(record.CommitTimestamp))
 		switch {
+		case purge.State == pb.PurgeState_PURGE_STATE_ERASED && record.ErasedTimestamp > record.ErasureDeadline:
+			printRow(writer, "State:", "erased from every disk by "+formatTime(record.ErasedTimestamp)+
+				", which is after the deadline of "+formatTime(record.ErasureDeadline))
 		case purge.State == pb.PurgeState_PURGE_STATE_ERASED:
 			printRow(writer, "State:", "erased from every disk by "+formatTime(record.ErasedTimestamp))
 		case client.NewTimestamp(time.Now()) > client.Timestamp(record.ErasureDeadline):
@@ -249,6 +266,13 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge) error {
 		}
 		printRow(writer, "Newer rows:", newerRows)
 	})
+	switch {
+	case err != nil || !requiresEmpty:
+		return err
+	case newer != nil:
+		return newExitError(exitCheckFailed, "the purge is erased, but its spans hold newer rows, such as %s", app.formatData(newer.Key))
+	}
+	return readErr
 }
 
 // findNewerRow returns a row of the purge's spans, or nil. By the rule, any such row is above the cutoff.
@@ -266,7 +290,8 @@ func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row,
 }
 
 func newPurgeWaitCommand(app *app) *cobra.Command {
-	return &cobra.Command{
+	var requiresEmpty bool
+	command := &cobra.Command{
 		Use:   "wait ID|NAME",
 		Short: "Wait until a purge is erased from every disk",
 		Long: "Wait until a purge is erased from every disk, which can take the whole erasure deadline.\n" +
@@ -283,9 +308,11 @@ func newPurgeWaitCommand(app *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printPurge(command.Context(), purge)
+			return app.printPurge(command.Context(), purge, requiresEmpty)
 		},
 	}
+	command.Flags().BoolVar(&requiresEmpty, "require-empty", false, "after the erasure, fail if the spans hold newer rows or cannot be read")
+	return command
 }
 
 // waitForErasure prints each change of the delays. After one answer, it retries while the cluster is unavailable.

@@ -16,7 +16,7 @@ func newPurgeSettingsCommand(app *app) *cobra.Command {
 	var retention durationFlag
 	command := &cobra.Command{
 		Use:     "settings",
-		Short:   "Show or change the cluster's purge limits and receipt retention, and list GC holds",
+		Short:   "Show or change the cluster's purge limits and receipt retention, and show its history",
 		Example: "  tidemark purge settings --max-size 50GiB --max-shards 200 --receipt-retention 90d",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -56,9 +56,14 @@ func (app *app) printPurgeSettings(settings *pb.PurgeSettings) error {
 		printRow(writer, "Size limit:", formatByteCount(settings.MaxBytes))
 		printRow(writer, "Shard limit:", settings.MaxShardCount)
 		printRow(writer, "Receipt retention:", retention.String())
+		printRow(writer, "History:", new(durationFlag(settings.HistorySeconds*float64(time.Second))))
+		printRow(writer, "Erasure deadline:", new(durationFlag(settings.ErasureDeadlineSeconds*float64(time.Second))))
 		for _, hold := range settings.Holds {
-			printRow(writer, "GC hold:", formatLabel(hold.Id)+" at "+formatTimestamp(hold.Timestamp)+
-				", by "+formatLabel(hold.Principal)+", expires at "+formatTime(hold.ExpirationTimestamp))
+			end := "until it is released"
+			if hold.ExpirationTimestamp != 0 {
+				end = "expires at " + formatTime(hold.ExpirationTimestamp)
+			}
+			printRow(writer, "GC hold:", formatLabel(hold.Id)+" at "+formatTimestamp(hold.Timestamp)+", by "+formatLabel(hold.Principal)+", "+end)
 		}
 	})
 }

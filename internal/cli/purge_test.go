@@ -143,6 +143,7 @@ func TestReceiptExpiresAfterErasure(t *testing.T) {
 
 	runner.changePurgeSettings(cluster, "--receipt-retention", "1s")
 	runner.waitForExit(exitFailure, "purge", "status", "job")
+	require.Contains(t, runner.requireExit(exitSuccess, "purge", "list").stderr, "have expired")
 	path := writeTestFile(t, fmt.Sprintf(`{"key": "a/1", "value": "old", "timestamp": %q}`, written.CommitTimestamp))
 	require.Contains(t, runner.requireExit(exitInvalidInput, "import", path).stderr, "receipts have expired")
 	require.Empty(t, runner.readRows("scan", "--all"))
@@ -159,7 +160,6 @@ func TestUsersSeeOnlyThePurgesOfTheirSpans(t *testing.T) {
 
 	user.requireExit(exitSuccess, "put", "chat/1", "old")
 	export := user.requireExit(exitSuccess, "export", "--prefix", "chat/")
-	require.Contains(t, export.stderr, "no GC hold")
 	wide := cluster.runPurgeAndWait("--prefix", "chat/", "--prefix", "secret/", "--name", "secret job")
 	own := user.runPurgeAndWait("--start", "chat/2", "--end", "chat/3")
 	require.Equal(t, "app", runJSON[purgeRecord](user, "purge", "status", own.PurgeID).Principal)

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/access"
 	"github.com/wilvane/tidemark/internal/coordinator"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -103,6 +104,9 @@ func Start(config Config) (*Node, error) {
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
 		Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
+		Retention: &directorypb.RetentionFlags{
+			HistoryNanoseconds: int64(config.History), ErasureDeadlineNanoseconds: int64(config.ErasureDeadline),
+		},
 	})
 	if err != nil {
 		return nil, errors.Join(err, node.Close())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -80,7 +81,7 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 			if purgeID := getPurgeID(row.Key); purgeID != purge.Id {
 				purge = &pb.Purge{Id: purgeID, Name: part.Name, Principal: part.Principal, Cutoff: part.Cutoff, CommitTimestamp: part.CommitTimestamp}
 			}
-			purge.Spans = append(part.Spans, purge.Spans...)
+			purge.Spans, purge.ErasureDeadline = append(part.Spans, purge.Spans...), part.ErasureDeadline
 			if bytes.HasSuffix(row.Key, []byte("/0000")) && !yield(purge, nil) {
 				return
 			}
@@ -111,12 +112,26 @@ func (catalog *Catalog) IsClaimed(ctx context.Context, name string) (bool, error
 	return row != nil, err
 }
 
-// FindErasureTime returns when the watermark was first recorded at or above commit, or zero.
-func (catalog *Catalog) FindErasureTime(ctx context.Context, commit hlc.Timestamp) (hlc.Timestamp, error) {
-	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(markPrefix, commit-1), false, 1) {
-		return hlc.Timestamp(mark.GetTimestamp()), err
+// FindErasureTime returns when watermarks that cover purge were first recorded, or zero.
+func (catalog *Catalog) FindErasureTime(ctx context.Context, purge *pb.Purge) (earliest hlc.Timestamp, _ error) {
+	before := hlc.Timestamp(purge.CommitTimestamp - 1)
+	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(markPrefix, before), false, 1) {
+		if err != nil {
+			return 0, err
+		}
+		earliest = hlc.Timestamp(mark.Timestamp)
+		break
 	}
-	return 0, nil
+	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(partialMarkPrefix, before), false, marksPerDeadline) {
+		var marks directorypb.Watermarks
+		if err = cmp.Or(err, marks.UnmarshalVT(mark.GetValue())); err != nil || earliest != 0 && hlc.Timestamp(mark.Timestamp) >= earliest {
+			return earliest, err
+		}
+		if coversPurge(marks.ToMap(), purge) {
+			return hlc.Timestamp(mark.Timestamp), nil
+		}
+	}
+	return earliest, nil
 }
 
 // List returns one page of receipts, newest first. The request's span is valid or unset.

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,9 +18,11 @@ const maxNamedNodeCount = 10
 // Progress is the cluster's erasure progress at one moment. It is immutable.
 type Progress struct {
 	// Now is the node's time.
-	Now                      hlc.Timestamp
-	History, ErasureDeadline time.Duration
-	Holds                    []*pb.GCHold
+	Now     hlc.Timestamp
+	history time.Duration
+	// defaultDeadline applies to the receipts that store none.
+	defaultDeadline time.Duration
+	holds           []*pb.Hold
 	// cluster holds the highest watermarks that all nodes have had together.
 	cluster watermark.Map
 	nodes   []nodeProgress
@@ -35,6 +38,16 @@ type nodeProgress struct {
 
 // GetProgress calls done with the current progress. It needs the directory's leader.
 func (service *Service) GetProgress(done func(*Progress, *pb.Error)) {
+	service.options.Directory.Sync(func(failure *pb.Error) { // For the holds.
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			service.collectProgress(done)
+		}
+	})
+}
+
+func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 	options := &service.options
 	options.Directory.GetErasureEvidence(func(evidence *directorypb.ErasureEvidence, failure *pb.Error) {
 		if failure != nil {
@@ -43,7 +56,8 @@ func (service *Service) GetProgress(done func(*Progress, *pb.Error)) {
 		}
 		progress := &Progress{
 			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
-			History: options.History, ErasureDeadline: options.ErasureDeadline, Holds: service.GetSettings().Holds,
+			history: service.GetRetention().History, holds: service.ListHolds(),
+			defaultDeadline: cmp.Or(time.Duration(service.policy.GetFirstErasureDeadlineNanoseconds()), options.ErasureDeadline),
 		}
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{
@@ -71,7 +85,7 @@ func coversPurge(marks watermark.Map, purge *pb.Purge) bool {
 // DescribeErasure sets the state, deadline and delays of purge.
 func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	commit := hlc.Timestamp(purge.CommitTimestamp)
-	purge.ErasureDeadline = uint64(commit.Add(progress.ErasureDeadline))
+	purge.ErasureDeadline = cmp.Or(purge.ErasureDeadline, uint64(commit.Add(progress.defaultDeadline)))
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
@@ -94,28 +108,54 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		}
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, restored,
 			"the rows were erased, but older files have reappeared on %s, and their rewrite is not confirmed yet", formatNodes(restored))
+	} else {
+		purge.Delays = progress.listReadDelays(purge)
 	}
-	if historyEnd := commit.Add(progress.History); progress.Now < historyEnd {
-		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY, nil,
-			"reads at earlier timestamps can see the rows until %s (--history %s)", formatTime(historyEnd), progress.History)
-	}
-	for _, hold := range progress.Holds {
-		if hlc.Timestamp(hold.Timestamp) < commit {
-			addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD, nil,
-				"the GC hold %q keeps the rows readable until it is released or expires at %s", hold.Id, formatTime(hlc.Timestamp(hold.ExpirationTimestamp)))
-		}
-	}
-	isReadable := len(purge.Delays) > 0
+	hasCause := len(purge.Delays) > 0
 	if len(unreachable) > 0 {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE, unreachable,
 			"no report from %s; restart each, or declare its disk destroyed", formatNodes(unreachable))
 	}
-	if len(compacting) > 0 && !isReadable {
+	if len(compacting) > 0 && !hasCause {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, compacting, "files on %s have not been rewritten yet", formatNodes(compacting))
 	}
 	if len(purge.Delays) == 0 {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, nil, "every node has finished, and the directory is confirming that")
 	}
+}
+
+// listReadDelays returns the reasons why reads at earlier timestamps can still see the rows of purge.
+func (progress *Progress) listReadDelays(purge *pb.Purge) (delays []*pb.ErasureDelay) {
+	if end := hlc.Timestamp(purge.CommitTimestamp).Add(progress.history); progress.Now < end {
+		delays = append(delays, &pb.ErasureDelay{
+			Reason:  pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY,
+			Message: fmt.Sprintf("reads at earlier timestamps can see the rows until %s (--history %s)", formatTime(end), progress.history),
+		})
+	}
+	for _, hold := range progress.holds {
+		overlapsHold := func(span *pb.Span) bool { return span.GetKeySpan().Overlaps(hold.Span.GetKeySpan()) }
+		if hold.Timestamp >= purge.CommitTimestamp || !slices.ContainsFunc(purge.Spans, overlapsHold) {
+			continue
+		}
+		message := fmt.Sprintf("the hold %q keeps the rows readable until it is released", hold.Name)
+		if hold.ExpirationTimestamp != 0 {
+			message += " or expires at " + formatTime(hlc.Timestamp(hold.ExpirationTimestamp))
+		}
+		delays = append(delays, &pb.ErasureDelay{Reason: pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD, Message: message, HoldName: hold.Name})
+	}
+	return delays
+}
+
+// GetUnheldWatermark returns the cluster's lowest watermark, except in the spans that a legal hold keeps from
+// rising further, or zero if it is unknown.
+func (service *Service) GetUnheldWatermark() hlc.Timestamp {
+	marks, limits := service.options.Directory.GetWatermarks(), watermark.NewBuilder(hlc.MaxTimestamp)
+	for _, hold := range service.ListHolds() {
+		if hold.ExpirationTimestamp == 0 {
+			limits.AddSpan(hold.Span.GetKeySpan(), hlc.Timestamp(hold.Timestamp))
+		}
+	}
+	return min(marks.Base, marks.GetLowestBelow(limits.BuildMap()))
 }
 
 func formatTime(timestamp hlc.Timestamp) string { return timestamp.ToTime().Format(time.RFC3339) }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -16,7 +17,7 @@ const marksPerDeadline = 200
 // is idempotent, so a failure is left to the next period.
 func (service *Service) scheduleRetention() {
 	options := &service.options
-	options.Loop.Schedule(max(time.Second, options.ErasureDeadline/marksPerDeadline), func() {
+	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, service.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
 		if options.Directory.IsLeader() {
 			service.markErasure()
 			service.expireRows()
@@ -26,15 +27,22 @@ func (service *Service) scheduleRetention() {
 }
 
 func (service *Service) markErasure() {
-	watermark := min(service.options.Directory.GetErasedThrough(), service.options.Clock.GetPhysicalTime())
-	if watermark <= max(service.markedThrough, hlc.MinValidTimestamp) {
+	marks := service.options.Directory.GetWatermarks()
+	if service.writeMark(markPrefix, marks.GetLowest(), nil); len(marks.Lagging) > 0 {
+		service.writeMark(partialMarkPrefix, marks.Base, mustMarshal(directorypb.NewWatermarks(marks)))
+	}
+}
+
+func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, value []byte) {
+	watermark = min(watermark, service.options.Clock.GetPhysicalTime())
+	if watermark <= max(service.markedThrough[prefix], hlc.MinValidTimestamp) {
 		return
 	}
-	key := []byte(markPrefix + formatTimestamp(watermark))
-	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
+	key := []byte(prefix + formatTimestamp(watermark))
+	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
 	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
-			service.markedThrough = max(service.markedThrough, watermark)
+			service.markedThrough[prefix] = max(service.markedThrough[prefix], watermark)
 		}
 	})
 }

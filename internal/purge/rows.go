@@ -14,13 +14,14 @@ import (
 // The rows of the directory shard, as specified in docs/formats/receipts.md. Each is written at or
 // after its purge's first attempt, so one range delete over rowPrefix expires them all by age.
 const (
-	rowPrefix     = "purge/"
-	receiptPrefix = rowPrefix + "receipt/" // PURGE_ID/PART: shardpb.Receipt, with some of the spans
-	spanPrefix    = rowPrefix + "span/"    // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
-	namePrefix    = rowPrefix + "name/"    // NAME: the purge ID
-	claimPrefix   = rowPrefix + "claim/"   // NAME: purgepb.Claim
-	markPrefix    = rowPrefix + "erased/"  // WATERMARK: empty; the row's timestamp says when it was reached
-	expiredKey    = rowPrefix + "expired"  // The watermark through which rows were removed.
+	rowPrefix         = "purge/"
+	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans
+	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
+	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
+	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
+	markPrefix        = rowPrefix + "erased/"        // WATERMARK: empty; the row's timestamp says when it was reached
+	partialMarkPrefix = rowPrefix + "erased-except/" // BASE: directorypb.Watermarks with lagging spans, likewise
+	expiredKey        = rowPrefix + "expired"        // The watermark through which rows were removed.
 
 	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
 	maxPartBytes = 256 << 10
@@ -75,6 +76,7 @@ func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
 		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getHull(parts[number])
 		part := &shardpb.Receipt{
 			Id: receipt.Id, Spans: parts[number], Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name, Principal: receipt.Principal,
+			ErasureDeadline: receipt.ErasureDeadline,
 		}
 		rows = append(rows,
 			&pb.Mutation{Key: fmt.Appendf(nil, "%s%x/%s", spanPrefix, getCoveringPrefix(hull), suffix), Value: mustMarshal(pb.NewSpan(hull))},

@@ -18,13 +18,14 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
 // Options configures a Service.
 type Options struct {
 	NodeID identity.NodeID
-	// History and ErasureDeadline are those of the store.
+	// History and ErasureDeadline are the node's flags.
 	History, ErasureDeadline time.Duration
 
 	Loop        env.Loop
@@ -50,22 +51,27 @@ type Stats struct {
 type Service struct {
 	options Options
 	// settings is immutable, and has its defaults filled in.
-	settings  *pb.PurgeSettings
-	holdTimer env.Timer
+	settings *pb.PurgeSettings
+	// policy is immutable, and nil until the node knows the cluster's.
+	policy    *shardpb.GCPolicy
+	holds     holdMaintenance
 	publisher publisher
-	// markedThrough is the last erasure watermark that this node recorded.
-	markedThrough hlc.Timestamp
+	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
+	markedThrough map[string]hlc.Timestamp
 	stats         Stats
 }
 
 // New returns a service that observes options.Store. It is called before the loop runs.
 func New(options Options) *Service {
-	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{})}
+	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{}), markedThrough: map[string]hlc.Timestamp{}}
+	service.holds.isRunning = map[holdTask]bool{}
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	measureMethod.Handle(options.Endpoint, service.handleMeasure)
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
 	options.Loop.Post(func() {
 		options.Directory.WatchSetting(settingName, service.observeSettings)
+		options.Directory.WatchSetting(policySettingName, service.observePolicy)
+		service.runPolicyTick()
 		service.scheduleRetention()
 	})
 	return service
@@ -74,7 +80,7 @@ func New(options Options) *Service {
 // GetStats returns the current counters.
 func (service *Service) GetStats() Stats {
 	stats := service.stats
-	stats.HoldCount = len(service.GetSettings().Holds)
+	stats.HoldCount = len(service.policy.GetHolds())
 	for _, shard := range service.publisher.shards {
 		stats.UnpublishedReceiptCount += len(shard.receipts)
 	}

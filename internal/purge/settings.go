@@ -2,11 +2,10 @@ package purge
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // The defaults and limits of the settings.
@@ -15,10 +14,8 @@ const (
 	DefaultMaxShardCount    = 64
 	DefaultReceiptRetention = 30 * 24 * time.Hour
 	MaxReceiptRetention     = 100 * 365 * 24 * time.Hour
-	MaxHoldDuration         = 7 * 24 * time.Hour
 
-	maxHoldIDBytes = 128
-	settingName    = "purge"
+	settingName = "purge"
 )
 
 func addDefaults(settings *pb.PurgeSettings) *pb.PurgeSettings {
@@ -35,48 +32,51 @@ func (service *Service) observeSettings(value []byte) {
 		return
 	}
 	service.settings = addDefaults(settings)
-	service.applyHolds()
 }
 
-// applyHolds passes the oldest active hold to the store, now and whenever one expires.
-func (service *Service) applyHolds() {
-	if service.holdTimer != nil {
-		service.holdTimer.Cancel()
-	}
-	var oldest hlc.Timestamp
-	// Expiration is in wall time, which can jump, so it is checked at least once a minute.
-	delay, now := time.Minute, service.options.Clock.GetPhysicalTime()
-	for _, hold := range service.GetSettings().Holds {
-		oldest = min(cmp.Or(oldest, hlc.MaxTimestamp), hlc.Timestamp(hold.Timestamp))
-		delay = min(delay, time.Duration(hlc.Timestamp(hold.ExpirationTimestamp)-now))
-	}
-	service.options.Store.SetGCHold(oldest)
-	if oldest != 0 {
-		service.holdTimer = service.options.Loop.Schedule(delay, service.applyHolds)
-	}
-}
-
-func (service *Service) listActiveHolds(holds []*pb.GCHold) []*pb.GCHold {
-	now := uint64(service.options.Clock.GetPhysicalTime())
-	return slices.DeleteFunc(slices.Clone(holds), func(hold *pb.GCHold) bool { return hold.ExpirationTimestamp <= now })
-}
-
-// GetSettings returns the node's copy of the settings, without expired holds.
+// GetSettings returns the node's copy of the settings and the GC policy.
 func (service *Service) GetSettings() *pb.PurgeSettings {
-	settings := service.settings
-	return &pb.PurgeSettings{
-		MaxBytes: settings.MaxBytes, MaxShardCount: settings.MaxShardCount, ReceiptRetentionSeconds: settings.ReceiptRetentionSeconds,
-		Holds: service.listActiveHolds(settings.Holds),
+	stored, retention := service.settings, service.GetRetention()
+	settings := &pb.PurgeSettings{
+		MaxBytes: stored.MaxBytes, MaxShardCount: stored.MaxShardCount, ReceiptRetentionSeconds: stored.ReceiptRetentionSeconds,
+		HistorySeconds: retention.History.Seconds(), ErasureDeadlineSeconds: retention.ErasureDeadline.Seconds(),
+	}
+	for _, hold := range service.ListHolds() {
+		settings.Holds = append(settings.Holds,
+			&pb.GCHold{Id: hold.Name, Timestamp: hold.Timestamp, ExpirationTimestamp: hold.ExpirationTimestamp, Principal: hold.Principal})
+	}
+	return settings
+}
+
+// ChangeSettings changes the cluster's settings on behalf of principal, who is an administrator.
+func (service *Service) ChangeSettings(change *pb.ChangePurgeSettingsRequest, principal string, done func(*pb.PurgeSettings, *pb.Error)) {
+	changeLimits := func(_ *pb.Hold, failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			service.changeLimits(change, done)
+		}
+	}
+	hold := &pb.CreateHoldRequest{Name: change.HoldId, Span: pb.NewSpan(keyspan.Span{}), Timestamp: change.HoldTimestamp, DurationSeconds: change.HoldSeconds}
+	switch failure := validateChange(change, hold); {
+	case failure != nil || change.HoldId == "":
+		changeLimits(nil, failure)
+	case change.HoldSeconds > 0:
+		service.CreateHold(hold, HoldOwner{Principal: principal}, changeLimits)
+	default:
+		service.ReleaseHold(change.HoldId, requireExpiration, changeLimits)
 	}
 }
 
-// ChangeSettings changes the cluster's settings on behalf of principal.
-func (service *Service) ChangeSettings(change *pb.ChangePurgeSettingsRequest, principal string, done func(*pb.PurgeSettings, *pb.Error)) {
-	if failure := validateChange(change); failure != nil {
-		done(nil, failure)
-		return
+// requireExpiration keeps the means to release an export's hold from releasing a legal hold.
+func requireExpiration(hold *pb.Hold) *pb.Error {
+	if hold.ExpirationTimestamp == 0 {
+		return newInvalidError("the hold %q does not expire, so only 'tidemark hold release' or ReleaseHold ends it", hold.Name)
 	}
-	expiration := service.options.Clock.GetPhysicalTime().Add(time.Duration(change.HoldSeconds) * time.Second)
+	return nil
+}
+
+func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, done func(*pb.PurgeSettings, *pb.Error)) {
 	update := func(old []byte) ([]byte, *pb.Error) {
 		settings := new(pb.PurgeSettings)
 		if err := settings.UnmarshalVT(old); err != nil {
@@ -85,27 +85,19 @@ func (service *Service) ChangeSettings(change *pb.ChangePurgeSettingsRequest, pr
 		settings.MaxBytes = cmp.Or(change.MaxBytes, settings.MaxBytes)
 		settings.MaxShardCount = cmp.Or(change.MaxShardCount, settings.MaxShardCount)
 		settings.ReceiptRetentionSeconds = cmp.Or(change.ReceiptRetentionSeconds, settings.ReceiptRetentionSeconds)
-		settings.Holds = slices.DeleteFunc(service.listActiveHolds(settings.Holds), func(hold *pb.GCHold) bool { return hold.Id == change.HoldId })
-		if change.HoldSeconds > 0 {
-			settings.Holds = append(settings.Holds, &pb.GCHold{
-				Id: change.HoldId, Timestamp: change.HoldTimestamp, ExpirationTimestamp: uint64(expiration), Principal: principal,
-			})
-		}
 		return mustMarshal(settings), nil
 	}
 	service.options.Directory.UpdateSetting(settingName, update, func(failure *pb.Error) { done(service.GetSettings(), failure) })
 }
 
-func validateChange(change *pb.ChangePurgeSettingsRequest) *pb.Error {
+func validateChange(change *pb.ChangePurgeSettingsRequest, hold *pb.CreateHoldRequest) *pb.Error {
 	switch {
 	case change.ReceiptRetentionSeconds > uint64(MaxReceiptRetention/time.Second):
 		return newInvalidError("receipt_retention_seconds is %d, above the limit of %d", change.ReceiptRetentionSeconds, MaxReceiptRetention/time.Second)
-	case change.HoldSeconds > uint32(MaxHoldDuration/time.Second):
-		return newInvalidError("hold_seconds is %d, above the limit of %d", change.HoldSeconds, MaxHoldDuration/time.Second)
-	case len(change.HoldId) > maxHoldIDBytes, change.HoldId == "" && change.HoldSeconds > 0:
-		return newInvalidError("hold_id has %d bytes, expected 1 to %d", len(change.HoldId), maxHoldIDBytes)
-	case change.HoldSeconds > 0 && hlc.Timestamp(change.HoldTimestamp) < hlc.MinValidTimestamp:
-		return newInvalidError("hold_timestamp is %d, below the limit of %d (2020-01-01); timestamps are Unix nanoseconds", change.HoldTimestamp, hlc.MinValidTimestamp)
+	case change.HoldSeconds > 0 && change.HoldTimestamp == 0:
+		return newInvalidError("hold_timestamp is 0, expected a timestamp in Unix nanoseconds")
+	case change.HoldSeconds > 0:
+		return ValidateHold(hold)
 	}
 	return nil
 }

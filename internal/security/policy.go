@@ -25,8 +25,8 @@ var levelRequirements = map[Level]string{
 
 // rights is the union of one user's roles.
 type rights struct {
-	level                                Level
-	read, write, rangeDelete, allowLarge spanSet
+	level                                      Level
+	read, write, rangeDelete, allowLarge, hold spanSet
 	// visible holds the keys whose routes the user needs.
 	visible spanSet
 }
@@ -55,7 +55,7 @@ func NewPolicy(list *pb.RoleList) *Policy {
 	for user, union := range unions {
 		policy.users[user] = rights{
 			level: levels[user], read: newSpanSet(union.ReadSpans), write: newSpanSet(union.WriteSpans),
-			rangeDelete: newSpanSet(union.RangeDeleteSpans), allowLarge: newSpanSet(union.AllowLargeSpans),
+			rangeDelete: newSpanSet(union.RangeDeleteSpans), allowLarge: newSpanSet(union.AllowLargeSpans), hold: newSpanSet(union.HoldSpans),
 			visible: newSpanSet(slices.Concat(union.ReadSpans, union.WriteSpans, union.RangeDeleteSpans)),
 		}
 	}
@@ -107,6 +107,14 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 	// The outcome of a precondition reveals the key's existence and timestamp.
 	if precondition := request.Write.GetPrecondition(); precondition != nil && !granted.read.containsKey(precondition.Key) {
 		return newKeyDenial(user, "read", precondition.Key)
+	}
+	return nil
+}
+
+// AuthorizeHold returns PERMISSION_DENIED unless user may create and release holds of span.
+func (policy *Policy) AuthorizeHold(user string, span keyspan.Span) *pb.Error {
+	if granted := policy.users[user]; granted.level < LevelAdmin && !granted.hold.containsSpan(span) {
+		return newSpanDenial(user, "hold", span)
 	}
 	return nil
 }

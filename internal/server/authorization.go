@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/security"
 )
@@ -27,6 +28,8 @@ type Authorizer interface {
 	AuthorizeMethod(caller Caller, method string) *pb.Error
 	// AuthorizeRequest checks a valid request without serving it.
 	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
+	// AuthorizeHold checks the creation or release of a hold.
+	AuthorizeHold(caller Caller, span keyspan.Span) *pb.Error
 }
 
 func newCaller(state *tls.ConnectionState) Caller {

@@ -29,6 +29,8 @@ type nodeSample struct {
 	erasedThrough, now                                     hlc.Timestamp
 	liveness                                               liveness.Stats
 	corruptionCount                                        uint64
+	holdCount                                              int
+	erasureDeadline                                        time.Duration
 	// stats holds the GetStats result of each component.
 	stats map[string]any
 }
@@ -65,12 +67,13 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("stored_bytes", "Size of this node's replicas.", float64(status.StoredBytes))
 	emitGauge("clock_offset_seconds", "This node's clock minus the median of its peers.", sample.liveness.ClockOffset.Seconds())
 	emitGauge("max_clock_offset_seconds", "The value of --max-clock-offset.", server.config.MaxClockOffset.Seconds())
-	emitGauge("erasure_deadline_seconds", "The value of --erasure-deadline.", server.config.ErasureDeadline.Seconds())
+	emitGauge("erasure_deadline_seconds", "The cluster's --erasure-deadline.", sample.erasureDeadline.Seconds())
+	emitGauge("holds", "Holds in the cluster, those of exports included.", float64(sample.holdCount))
 	if credentials := server.config.Credentials; credentials != nil {
 		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
 	}
 	if sample.erasedThrough != 0 {
-		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster.",
+		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster, except under a legal hold.",
 			time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
 	}
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
@@ -89,7 +92,8 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 
 func (server *Server) sampleNode() nodeSample {
 	node, ownID := server.node, server.identity.Load().NodeID
-	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Directory.GetErasedThrough(),
+	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Purges.GetUnheldWatermark(),
+		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount = node.Directory.CountOfflineShards()
 	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))

@@ -48,7 +48,7 @@ func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurg
 		commitTime := hlc.Timestamp(purge.CommitTimestamp).ToTime()
 		rows = append(rows, consolePurge{ID: purge.Id, Name: purge.Name, Spans: strings.Join(spans, "\n"),
 			CommitUnixMilliseconds: commitTime.UnixMilli(), IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
-			DeadlineFraction: float64(time.Since(commitTime)) / float64(server.config.ErasureDeadline),
+			DeadlineFraction: float64(time.Since(commitTime)) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
 			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
 	return rows, nil
@@ -59,7 +59,7 @@ func summarizeDelay(delay *pb.ErasureDelay) string {
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_HISTORY:
 		return "history expiry"
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_GC_HOLD:
-		return "a GC hold"
+		return fmt.Sprintf("the hold %q", delay.HoldName)
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE:
 		return formatNodes(delay.NodeIds)
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK:

@@ -34,7 +34,7 @@ type purgeService struct {
 
 func (server *Server) newPurgeCatalog() *purge.Catalog {
 	return &purge.Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-		return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+		return callDirectory(ctx, server, func(done func(*pb.Response, *pb.Error)) {
 			server.node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
 		})
 	}}
@@ -70,7 +70,7 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err := service.server.describeErasure(ctx, found); err != nil || found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, err
 	}
-	erased, err := service.catalog.FindErasureTime(ctx, hlc.Timestamp(found.CommitTimestamp))
+	erased, err := service.catalog.FindErasureTime(ctx, found)
 	if erased == 0 {
 		erased = hlc.FromTime(time.Now())
 	}
@@ -98,7 +98,7 @@ func (service *purgeService) waitForReceipt(ctx context.Context, request *pb.Get
 }
 
 func (server *Server) describeErasure(ctx context.Context, purges ...*pb.Purge) error {
-	progress, err := callOnLoop(ctx, server, server.node.Purges.GetProgress)
+	progress, err := callDirectory(ctx, server, server.node.Purges.GetProgress)
 	if err != nil {
 		return err
 	}
@@ -167,14 +167,14 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 
 func (service *purgeService) GetSettings(ctx context.Context, _ *pb.GetPurgeSettingsRequest) (*pb.PurgeSettings, error) {
 	node := service.server.node
-	return callOnLoop(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
+	return callDirectory(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
 		node.Directory.Sync(func(failure *pb.Error) { done(node.Purges.GetSettings(), failure) })
 	})
 }
 
 func (service *purgeService) ChangeSettings(ctx context.Context, change *pb.ChangePurgeSettingsRequest) (*pb.PurgeSettings, error) {
 	principal := getCaller(ctx).Name
-	settings, err := callOnLoop(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
+	settings, err := callDirectory(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
 		service.server.node.Purges.ChangeSettings(change, principal, done)
 	})
 	if err == nil {

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -27,6 +28,9 @@ var requiredLevels = map[string]security.Level{
 	"/tidemark.v1.Purges/GetPurge":        security.LevelUser,
 	"/tidemark.v1.Purges/ListPurges":      security.LevelUser,
 	"/tidemark.v1.Purges/CheckPurge":      security.LevelUser,
+	"/tidemark.v1.Purges/CreateHold":      security.LevelUser,
+	"/tidemark.v1.Purges/ListHolds":       security.LevelUser,
+	"/tidemark.v1.Purges/ReleaseHold":     security.LevelUser,
 	"/tidemark.v1.Purges/GetSettings":     security.LevelMonitor,
 	"/metrics":                            security.LevelMonitor,
 	"/console":                            security.LevelMonitor,
@@ -95,6 +99,14 @@ func (authorizer roleAuthorizer) AuthorizeRequest(caller Caller, request *pb.Req
 		return failure
 	}
 	return policy.AuthorizeRequest(caller.Name, request)
+}
+
+func (authorizer roleAuthorizer) AuthorizeHold(caller Caller, span keyspan.Span) *pb.Error {
+	policy, failure := authorizer.gate.GetPolicy(caller.Name)
+	if failure != nil {
+		return failure
+	}
+	return policy.AuthorizeHold(caller.Name, span)
 }
 
 type roleService struct {

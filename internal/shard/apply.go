@@ -15,7 +15,8 @@ import (
 
 // Result is the answer to one command.
 type Result struct {
-	// Timestamp is the command's timestamp. For a Prepare, it is the part's first timestamp.
+	// Timestamp is the command's timestamp. For a Prepare, it is the part's first timestamp, and for a
+	// GCPolicy the GC threshold.
 	// For an Order, it is that of the part if it is still prepared, or zero.
 	Timestamp hlc.Timestamp
 	// Descriptor is the shard's descriptor after the command. A Prepare, Decide or Resolve acts on its span only.
@@ -164,6 +165,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	case *shardpb.Command_SetClusterVersion:
 		machine.state.ClusterVersion = max(machine.state.ClusterVersion, kind.SetClusterVersion.GetVersion())
 		err = checkClusterVersion(machine.state.ClusterVersion)
+	case *shardpb.Command_SetGcPolicy:
+		machine.applyGCPolicy(kind.SetGcPolicy, result)
 	case *shardpb.Command_Rejoin:
 		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
 	default:
@@ -176,16 +179,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 // below pending writes, whose values would otherwise outlive a report of their erasure.
 func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	state := &machine.state
-	threshold = min(threshold, timestamp)
-	for _, prepared := range state.Prepared {
-		threshold = min(threshold, hlc.Timestamp(prepared.Timestamp-1))
-		if prepared.PendingTimestamp != 0 { // A delayed duplicate holds values that are older than its own timestamp.
-			threshold = min(threshold, hlc.Timestamp(prepared.PendingTimestamp))
-		}
-	}
-	for _, pending := range state.Pending {
-		threshold = min(threshold, hlc.Timestamp(pending.Timestamp-1))
-	}
+	threshold = min(threshold, state.getGCLimit(timestamp), state.GetUnresolvedWatermark())
 	state.GCThreshold = max(state.GCThreshold, threshold)
 	machine.results.advanceThreshold(timestamp.Add(-RequestLifetime))
 	machine.results.clearValueHashes(state.GCThreshold)

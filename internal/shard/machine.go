@@ -183,7 +183,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		Descriptor: metadata.Shard, AppliedIndex: metadata.AppliedIndex, AppliedTerm: metadata.AppliedTerm,
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
-		Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
+		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
 	}
 	return state.indexRecords()
 }
@@ -191,7 +191,7 @@ func importState(metadata *shardpb.Metadata) *State {
 func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
-		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold),
+		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold), GcPolicy: state.GCPolicy,
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 	}

@@ -25,7 +25,9 @@ type State struct {
 	// HighestTimestamp is the last applied timestamp. Only a write in Prepared can still commit at or below it.
 	HighestTimestamp hlc.Timestamp
 	// GCThreshold is the lowest readable timestamp. It is below every timestamp in Prepared and Pending.
-	GCThreshold    hlc.Timestamp
+	GCThreshold hlc.Timestamp
+	// GCPolicy limits GCThreshold. It is nil until a leader has logged one.
+	GCPolicy       *shardpb.GCPolicy
 	ClusterVersion uint32
 	// Prepared and Pending are sorted by request ID.
 	Prepared []*PreparedWrite

@@ -172,7 +172,7 @@ func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.
 	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
 		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
 			Id: request.Id, Spans: request.RangeDeletes, Cutoff: request.Cutoff, CommitTimestamp: uint64(commit),
-			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), FinishTimestamp: uint64(finish),
+			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
 		})
 	}
 }

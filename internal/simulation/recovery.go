@@ -41,6 +41,7 @@ func (cluster *cluster) checkRecovery() {
 	cluster.requireProgress(cluster.findUnerasedDisk)
 	client := cluster.newClient(false, progressTimeout)
 	cluster.checkReplicas(client)
+	restoreDisk := cluster.prepareLateRestore()
 	cluster.requireSuccess("a purge of every shard", func(done func(*pb.Error)) {
 		write := &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}
 		client.runWrite(write, cutoffFromClient, done)
@@ -55,6 +56,7 @@ func (cluster *cluster) checkRecovery() {
 			return nil
 		})
 		cluster.counts["checked: complete erasures"]++
+		restoreDisk()
 	}
 }
 
@@ -181,9 +183,7 @@ func describeMembers(descriptor *pb.ShardDescriptor) (text string) {
 // of every replica at the final one.
 func (cluster *cluster) checkReplicas(client *client) {
 	// The hold keeps the timestamps that follow readable, however short the history is.
-	for _, machine := range cluster.listRunning() {
-		machine.node.Store.SetGCHold(1)
-	}
+	cluster.requireSuccess("a hold of every key", func(done func(*pb.Error)) { cluster.createHold(finalHoldName, keyspan.Span{}, 0, done) })
 	client.runRead(newFullScan(cluster.drawTimestamp()), func(*pb.Error) {})
 	cluster.requireSuccess("equal digests", func(done func(*pb.Error)) {
 		client.runRead(newFullScan(0), func(failure *pb.Error) {
@@ -194,9 +194,7 @@ func (cluster *cluster) checkReplicas(client *client) {
 			cluster.compareDigests(hlc.Timestamp(cluster.history.reads[len(cluster.history.reads)-1].Timestamp), done)
 		})
 	})
-	for _, machine := range cluster.listRunning() {
-		machine.node.Store.SetGCHold(0)
-	}
+	cluster.releaseHolds()
 }
 
 // compareDigests calls done with the last refusal among the voters of all shards, or nil.

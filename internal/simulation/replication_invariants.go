@@ -108,7 +108,10 @@ func (cluster *cluster) observeReplication(observed *machine) {
 			cluster.checkCopyCounts()
 		}
 	}
-	observed.process.SetObserver(observeStep)
+	observed.process.SetObserver(func(isCycleEnd bool) {
+		observeStep(isCycleEnd)
+		cluster.checkSnapshotWatermarks(store)
+	})
 	observeStep(true)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 const testShardID identity.ShardID = 2
@@ -100,6 +101,7 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 	})
 	if err == nil {
 		opened.Subscribe(Observer{OnRoute: func(route *pb.Route) { routes.Update(route) }})
+		opened.SetGCPolicy(cluster.makeGCPolicy(opened.options.History, opened.options.ErasureDeadline))
 		opened.SetNodeLister(func() []identity.NodeID { return []identity.NodeID{1, 2, 3, 4, 5} })
 	}
 	node.process, node.liveness, node.store = process, monitor, opened
@@ -233,4 +235,10 @@ func (cluster *testCluster) requireValueOnReplica(node *testNode, key string, re
 		return response.GetGet() != nil
 	})
 	require.Equal(cluster.t, expected, string(response.Get.GetRow().GetValue()))
+}
+
+// makeGCPolicy returns a policy that supersedes those of earlier times.
+func (cluster *testCluster) makeGCPolicy(history, deadline time.Duration) *shardpb.GCPolicy {
+	version := uint64(cluster.world.GetMonotonicTime() + 1)
+	return &shardpb.GCPolicy{Version: version, HistoryNanoseconds: int64(history), ErasureDeadlineNanoseconds: int64(deadline)}
 }

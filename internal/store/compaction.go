@@ -97,7 +97,8 @@ func (store *Store) measureGarbage() {
 	for local := range store.listReplicas() {
 		tree := local.replica.GetMachine().GetTree()
 		stats := tree.GetStats()
-		isErasureLate = isErasureLate || tree.GetErasedThrough() < erasureTarget
+		heldTimestamp := local.replica.GetState().GCPolicy.GetHeldTimestamp(local.span)
+		isErasureLate = isErasureLate || tree.GetErasedThrough() < min(erasureTarget, heldTimestamp)
 		if tableBytes += stats.TableBytes; !local.isCompacting {
 			garbageBytes += stats.GarbageBytes
 		}

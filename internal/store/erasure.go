@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -27,11 +28,12 @@ type erasureState struct {
 	lowest watermark.Map
 	// reportedErasedThrough is the base of the cluster's watermarks.
 	reportedErasedThrough hlc.Timestamp
-	gcHold                hlc.Timestamp
+	// policy is nil until the node knows the cluster's.
+	policy atomic.Pointer[shardpb.GCPolicy]
 }
 
 func (store *Store) getErasureSlack() time.Duration {
-	return (store.options.ErasureDeadline - store.options.History) / 8
+	return store.getErasureWindow() / 8
 }
 
 // getErasureTarget returns the watermark that every file of the node should have reached by now.
@@ -48,12 +50,12 @@ func (store *Store) SetReportedErasedThrough(base hlc.Timestamp) {
 // getScheduledErasureTarget returns the watermark that the erasure deadline requires by now.
 func (store *Store) getScheduledErasureTarget(physicalTime hlc.Timestamp) hlc.Timestamp {
 	slack := store.getErasureSlack()
-	return physicalTime.Add(min(max(2*slack, minErasureReserve), 5*slack) - store.options.ErasureDeadline)
+	return physicalTime.Add(min(max(2*slack, minErasureReserve), 5*slack) - store.getErasureWindow() - store.getHistory())
 }
 
 // getGCInterval returns the step by which leaders advance the GC threshold.
 func (store *Store) getGCInterval() time.Duration {
-	return min(store.getErasureSlack(), max(store.options.History/8, sweepInterval))
+	return min(store.getErasureSlack(), max(store.getHistory()/8, sweepInterval))
 }
 
 // getShardErasureTarget returns the watermark that a replica should reach, given its GC threshold. It
@@ -62,7 +64,7 @@ func (store *Store) getGCInterval() time.Duration {
 func (store *Store) getShardErasureTarget(id identity.ShardID, gcThreshold, physicalTime hlc.Timestamp) hlc.Timestamp {
 	const phaseCount = 64
 	lag := time.Duration(physicalTime - store.getScheduledErasureTarget(physicalTime))
-	period := hlc.Timestamp(max(lag-store.options.History-store.getGCInterval()-store.getErasureSlack()/2, 1))
+	period := hlc.Timestamp(max(lag-store.getHistory()-store.getGCInterval()-store.getErasureSlack()/2, 1))
 	phase := period / phaseCount * hlc.Timestamp((uint64(id)*37+uint64(store.options.NodeID)*13)%phaseCount)
 	return max(gcThreshold-min((gcThreshold+phase)%period, gcThreshold), store.getErasureTarget(physicalTime))
 }
@@ -80,7 +82,7 @@ func (store *Store) advanceErasure(local *localShard, physicalTime hlc.Timestamp
 	}
 }
 
-// proposeMaintenance makes a leader advance its shard's GC threshold and cluster version.
+// proposeMaintenance makes a leader advance its shard's GC policy, GC threshold and cluster version.
 func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Timestamp, now time.Duration) {
 	leader, state := local.replica, local.replica.GetState()
 	retryFailure := func(result shard.Result) {
@@ -91,19 +93,18 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	if version := store.maintenance.clusterVersion; state.ClusterVersion < version {
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_SetClusterVersion{SetClusterVersion: &shardpb.SetClusterVersion{Version: version}}}, retryFailure)
 	}
-	interval := store.getGCInterval()
-	threshold := physicalTime.Add(-store.options.History)
-	if hold := store.maintenance.erasure.gcHold; hold != 0 && local.id != identity.DirectoryShardID {
-		threshold = min(threshold, hold)
+	// A shard without a policy collects nothing, because the first one may have holds.
+	if store.proposeGCPolicy(local); state.GCPolicy == nil {
+		return
 	}
-	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || store.isEarlyGCDue(local, threshold) {
+	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
+	interval, threshold := store.getGCInterval(), physicalTime.Add(-state.GCPolicy.GetHistory())
+	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.span))
+	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || store.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, retryFailure)
 	}
 }
-
-// SetGCHold keeps the shards that this node leads readable at timestamp. Zero releases the hold.
-func (store *Store) SetGCHold(timestamp hlc.Timestamp) { store.maintenance.erasure.gcHold = timestamp }
 
 // SetClusterVersion makes the shards that this node leads enable the apply behavior of version.
 func (store *Store) SetClusterVersion(version uint32) { store.maintenance.clusterVersion = version }

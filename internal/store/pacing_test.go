@@ -77,7 +77,7 @@ func TestCompactionsYieldOnASaturatedNodeUnlessTheyAreUrgent(t *testing.T) {
 		state.backlogBytes.Store(backlogMiB << 20)
 		return store.getCompactionRate() / (1 << 20)
 	}
-	store.options.ErasureDeadline = store.options.History + 8*12*time.Second
+	store.SetGCPolicy(cluster.makeGCPolicy(store.options.History, store.options.History+8*12*time.Second))
 	require.Equal(t, []float64{32, 150}, []float64{getRateMiB(60), getRateMiB(600)})
 
 	store.options.Executor = saturatedExecutor{store.options.Executor}

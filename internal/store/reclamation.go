@@ -59,7 +59,7 @@ func (store *Store) reclaimSpace(local *localShard) {
 
 // mustReleaseLog reports whether the log holds entries older than the history on a full disk. Their rows may be deleted.
 func (store *Store) mustReleaseLog(physicalTime hlc.Timestamp) bool {
-	return store.maintenance.isDiskFull && store.log.GetLowestTimestamp() < physicalTime.Add(-store.options.History)
+	return store.maintenance.isDiskFull && store.log.GetLowestTimestamp() < physicalTime.Add(-store.getHistory())
 }
 
 // getSpaceOptions returns the options that the compactions of all shards share.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -15,6 +16,8 @@ type ReplicaInfo struct {
 	Bytes int64
 	// RequestCount counts the requests that were routed to the replica since it was opened.
 	RequestCount uint64
+	// GCThreshold is the lowest readable timestamp.
+	GCThreshold hlc.Timestamp
 }
 
 // Stats describes the store. Counters start with the process.
@@ -36,7 +39,10 @@ func (store *Store) ListReplicas() []ReplicaInfo {
 	infos := make([]ReplicaInfo, 0, len(store.shardsByID))
 	for local := range store.listReplicas() {
 		tree := local.replica.GetMachine().GetTree().GetStats()
-		infos = append(infos, ReplicaInfo{Status: local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.requestCount})
+		infos = append(infos, ReplicaInfo{
+			GCThreshold: local.replica.GetState().GCThreshold,
+			Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.requestCount,
+		})
 	}
 	return infos
 }

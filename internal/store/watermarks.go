@@ -39,3 +39,11 @@ func (store *Store) TakeWatermarks() (lowest, current watermark.Map) {
 	lowest, store.maintenance.erasure.lowest = watermark.ComputeMin(store.maintenance.erasure.lowest, current), current
 	return lowest, current
 }
+
+// ListIncomingSnapshots returns the state of each snapshot that the node has accepted and not installed yet.
+func (store *Store) ListIncomingSnapshots() (states []*shard.State) {
+	for _, snapshot := range store.incoming {
+		states = append(states, snapshot.state)
+	}
+	return states
+}

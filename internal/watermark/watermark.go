@@ -56,8 +56,17 @@ func (marks Map) GetLowestIn(span keyspan.Span) hlc.Timestamp {
 func (marks Map) GetLowest() hlc.Timestamp { return marks.GetLowestIn(keyspan.Span{}) }
 
 // IsBelow reports whether some key has a lower watermark than in other.
-func (marks Map) IsBelow(other Map) bool {
-	return slices.ContainsFunc(listBounds(marks, other), func(key []byte) bool { return marks.getAtKey(key) < other.getAtKey(key) })
+func (marks Map) IsBelow(other Map) bool { return marks.GetLowestBelow(other) != hlc.MaxTimestamp }
+
+// GetLowestBelow returns the lowest watermark of the keys that have a higher one in other, or MaxTimestamp.
+func (marks Map) GetLowestBelow(other Map) hlc.Timestamp {
+	lowest := hlc.MaxTimestamp
+	for _, key := range listBounds(marks, other) {
+		if timestamp := marks.getAtKey(key); timestamp < other.getAtKey(key) {
+			lowest = min(lowest, timestamp)
+		}
+	}
+	return lowest
 }
 
 // Coarsen returns a lower bound of marks in which no two lagging spans are adjacent.
@@ -139,7 +148,7 @@ func (builder *Builder) AddAllKeys(timestamp hlc.Timestamp) {
 
 // AddSpan adds a file that holds only keys of span, which is not empty.
 func (builder *Builder) AddSpan(span keyspan.Span, timestamp hlc.Timestamp) {
-	if builder.IsLagging(timestamp) && !span.Equal(keyspan.Span{}) {
+	if builder.IsLagging(timestamp) {
 		builder.lagging = append(builder.lagging, Map{Base: hlc.MaxTimestamp, Lagging: []Span{{span, timestamp}}})
 	} else {
 		builder.AddAllKeys(timestamp)

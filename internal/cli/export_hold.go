@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// holdTimestamp creates the export's hold, and renews it until the returned function is called.
+// That function releases it, unless isKept is set.
+func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duration) (release func(isKept bool), err error) {
+	if export.isComplete {
+		return func(bool) {}, nil
+	}
+	app := export.app
+	purges, err := app.connectPurges()
+	if err != nil {
+		return nil, err
+	}
+	span, err := export.header.getSpan()
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.CreateHoldRequest{
+		Name: export.header.HoldID, Span: pb.NewSpan(span), Timestamp: export.header.ReadTimestamp,
+		DurationSeconds: uint32(min(duration/time.Second, 1<<31)),
+	}
+	if _, err := callFleet(ctx, app, purges.CreateHold, request); err != nil {
+		return nil, fmt.Errorf("create the export's hold: %w", err)
+	}
+	// Renewals are not canceled in flight, so that none can follow the release.
+	ctx = context.WithoutCancel(ctx)
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(min(duration/4, time.Minute)):
+				// Should the hold expire, reads below the GC threshold fail.
+				if _, err := callFleet(ctx, app, purges.CreateHold, request); err != nil {
+					export.renewalError = err
+				}
+			}
+		}
+	}()
+	return func(isKept bool) {
+		close(stop)
+		if <-stopped; isKept {
+			return
+		}
+		_, err := callFleet(ctx, app, purges.ReleaseHold, &pb.ReleaseHoldRequest{Name: request.Name})
+		if err != nil && getExitCode(err) == exitUnavailable {
+			app.printProgress("The hold %s remains for up to %s: %v", request.Name, duration, err)
+		}
+	}, nil
+}

@@ -1,0 +1,141 @@
+package purge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// The GC policy (history, erasure deadline and holds) is one setting of the directory. Each shard's
+// leader logs it, and the shard's state machine enforces it.
+
+const (
+	policySettingName  = "gc_policy"
+	policyTickInterval = 250 * time.Millisecond
+)
+
+// Retention says how long overwritten and deleted versions stay readable, and may stay on disk.
+type Retention struct {
+	History, ErasureDeadline time.Duration
+}
+
+// GetRetention returns the cluster's values, or this node's flags until it knows them.
+func (service *Service) GetRetention() Retention {
+	return cmp.Or(getPolicyRetention(service.policy), Retention{service.options.History, service.options.ErasureDeadline})
+}
+
+func getPolicyRetention(policy *shardpb.GCPolicy) Retention {
+	return Retention{policy.GetHistory(), policy.GetErasureDeadline()}
+}
+
+// selectRetention returns the flags of more than half of the nodes, or else current. If current is zero
+// and more than half have reported, it returns the reported flags with the longest history.
+func selectRetention(current Retention, nodes []*directorypb.NodeRecord) Retention {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), directory.IsRemoved)
+	var reported []Retention
+	counts := map[Retention]int{}
+	for _, node := range nodes {
+		if node.Retention == nil {
+			continue
+		}
+		flags := Retention{time.Duration(node.Retention.HistoryNanoseconds), time.Duration(node.Retention.ErasureDeadlineNanoseconds)}
+		if counts[flags]++; counts[flags] > len(nodes)/2 {
+			return flags
+		}
+		reported = append(reported, flags)
+	}
+	if current != (Retention{}) || len(reported) <= len(nodes)/2 {
+		return current
+	}
+	return slices.MaxFunc(reported, func(left, right Retention) int {
+		return cmp.Or(cmp.Compare(left.History, right.History), cmp.Compare(right.ErasureDeadline, left.ErasureDeadline))
+	})
+}
+
+func (service *Service) observePolicy(value []byte) {
+	options, policy := &service.options, new(shardpb.GCPolicy)
+	if err := policy.UnmarshalVT(value); err != nil {
+		options.Logger.Error("the GC policy cannot be decoded, so the previous one stays in effect", "error", err)
+		return
+	}
+	if policy.Version == 0 {
+		return
+	}
+	retention, flags := getPolicyRetention(policy), Retention{options.History, options.ErasureDeadline}
+	if retention != getPolicyRetention(service.policy) && retention != flags {
+		options.Logger.Warn("the cluster keeps its --history and --erasure-deadline until more than half of the nodes have this node's",
+			"history", retention.History, "erasure_deadline", retention.ErasureDeadline)
+	}
+	service.policy = policy
+	service.holds.observeVersions(policy, options.Loop.GetMonotonicTime())
+	options.Store.SetGCPolicy(policy)
+}
+
+// updatePolicy atomically changes the policy, whose next version is already set. change must be
+// idempotent. On success service.policy includes the change.
+func (service *Service) updatePolicy(change func(*shardpb.GCPolicy) *pb.Error, done func(*pb.Error)) {
+	options := &service.options
+	options.Directory.UpdateSetting(policySettingName, func(old []byte) ([]byte, *pb.Error) {
+		policy := new(shardpb.GCPolicy)
+		if err := policy.UnmarshalVT(old); err != nil {
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "decode the GC policy: %v", err)
+		}
+		retention := selectRetention(getPolicyRetention(policy), options.Directory.ListNodes())
+		isFirst := policy.Version == 0
+		if isFirst && (retention == Retention{} || !options.Clock.HasReference()) {
+			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cluster has no GC policy until more than half of its nodes run")
+		}
+		// The clock keeps versions increasing after a forced recovery has lost the newest one.
+		policy.Version = max(policy.Version+1, uint64(options.Clock.GetPhysicalTime()))
+		policy.HistoryNanoseconds, policy.ErasureDeadlineNanoseconds = int64(retention.History), int64(retention.ErasureDeadline)
+		if isFirst {
+			policy.FirstErasureDeadlineNanoseconds = policy.ErasureDeadlineNanoseconds
+			policy.Holds = migrateHolds(service.settings.Holds, policy.Version, options.Clock.GetPhysicalTime())
+		}
+		if failure := change(policy); failure != nil {
+			return nil, failure
+		}
+		slices.SortFunc(policy.Holds, func(left, right *shardpb.HoldRecord) int { return strings.Compare(left.Hold.Name, right.Hold.Name) })
+		return mustMarshal(policy), nil
+	}, done)
+}
+
+// migrateHolds converts the unexpired holds that format version 1 stored in the purge settings.
+func migrateHolds(stored []*pb.GCHold, version uint64, now hlc.Timestamp) (records []*shardpb.HoldRecord) {
+	for _, old := range stored {
+		if expiration := hlc.Timestamp(old.ExpirationTimestamp); expiration > now {
+			hold := &pb.Hold{
+				Name: strings.ToValidUTF8(old.Id, "?"), Span: pb.NewSpan(keyspan.Span{}), Timestamp: old.Timestamp,
+				ExpirationTimestamp: old.ExpirationTimestamp, Principal: old.Principal,
+			}
+			records = append(records, &shardpb.HoldRecord{Hold: hold, Version: version, RemainingNanoseconds: int64(expiration - now)})
+		}
+	}
+	return records
+}
+
+// runPolicyTick makes the directory's leader follow the nodes' flags, and maintain the holds. Each step
+// is idempotent, so a failure is left to a later tick.
+func (service *Service) runPolicyTick() {
+	options := &service.options
+	options.Loop.Schedule(policyTickInterval, service.runPolicyTick)
+	if !options.Directory.IsLeader() || !options.Directory.IsSynced() {
+		return
+	}
+	current, now := getPolicyRetention(service.policy), options.Loop.GetMonotonicTime()
+	isDue := func(record *shardpb.HoldRecord) bool { return service.holds.getDueTime(record, now) > 0 }
+	if selectRetention(current, options.Directory.ListNodes()) != current || slices.ContainsFunc(service.policy.GetHolds(), isDue) {
+		service.holds.runExclusively(holdTask{kind: taskUpdate}, func(done func(*pb.Error)) { service.updatePolicy(service.expireHolds, done) })
+	}
+	for _, record := range service.policy.GetHolds() {
+		service.maintainHold(record.Hold)
+	}
+}

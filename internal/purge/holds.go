@@ -1,0 +1,191 @@
+package purge
+
+import (
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+// A hold is first stored as pending. Once every shard of its span has logged that policy, no GC
+// threshold there can pass it any more, and a second change makes it active.
+
+const (
+	// MaxHoldDuration limits one renewal of an expiring hold.
+	MaxHoldDuration  = 7 * 24 * time.Hour
+	maxHoldNameBytes = 128
+	// maxExpiringPolicyBytes keeps the rest of the setting for the holds that do not expire.
+	maxExpiringPolicyBytes = directory.MaxSettingBytes * 3 / 4
+)
+
+// HoldOwner is the caller of CreateHold.
+type HoldOwner struct {
+	Principal string
+	// IsReader is set if the caller may read the span but lacks the hold permission. Its hold must expire
+	// too early to make a purge miss the erasure deadline.
+	IsReader bool
+}
+
+// ListHolds returns the node's immutable copy of the holds, by name.
+func (service *Service) ListHolds() (holds []*pb.Hold) {
+	records := service.policy.GetHolds()
+	if service.policy == nil {
+		records = migrateHolds(service.settings.Holds, 0, service.options.Clock.GetPhysicalTime())
+	}
+	for _, record := range records {
+		holds = append(holds, record.Hold)
+	}
+	return holds
+}
+
+func findHold(policy *shardpb.GCPolicy, name string) *shardpb.HoldRecord {
+	if index := slices.IndexFunc(policy.GetHolds(), func(record *shardpb.HoldRecord) bool { return record.Hold.Name == name }); index >= 0 {
+		return policy.Holds[index]
+	}
+	return nil
+}
+
+func removeHold(policy *shardpb.GCPolicy, removed *shardpb.HoldRecord) {
+	policy.Holds = slices.DeleteFunc(policy.Holds, func(record *shardpb.HoldRecord) bool { return record == removed })
+}
+
+// ValidateHold checks the request of CreateHold.
+func ValidateHold(request *pb.CreateHoldRequest) *pb.Error {
+	switch {
+	case request.Name == "" || len(request.Name) > maxHoldNameBytes || !utf8.ValidString(request.Name):
+		return newInvalidError("the hold's name is %.200q, expected 1 to %d bytes of UTF-8", request.Name, maxHoldNameBytes)
+	case request.Span == nil:
+		return newInvalidError("span is unset; one with both unbounded flags holds every key")
+	case request.DurationSeconds > uint32(MaxHoldDuration/time.Second):
+		return newInvalidError("the hold's duration is %d seconds, above the limit of %d", request.DurationSeconds, MaxHoldDuration/time.Second)
+	case request.Timestamp != 0 && hlc.Timestamp(request.Timestamp) < hlc.MinValidTimestamp:
+		return newInvalidError("the hold's timestamp is %d, below the limit of %d (2020-01-01); timestamps are Unix nanoseconds",
+			request.Timestamp, hlc.MinValidTimestamp)
+	}
+	return request.Span.Validate("span")
+}
+
+// CreateHold creates or renews the hold of a valid request. After an error other than a refusal the hold
+// may exist as pending; the directory's leader then completes it.
+func (service *Service) CreateHold(request *pb.CreateHoldRequest, owner HoldOwner, done func(*pb.Hold, *pb.Error)) {
+	service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error { return service.putHold(policy, request, owner) }, func(failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+		} else {
+			service.activateHold(&pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp}, done)
+		}
+	})
+}
+
+func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHoldRequest, owner HoldOwner) *pb.Error {
+	const denied = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	now, duration := service.options.Clock.GetPhysicalTime(), time.Duration(request.DurationSeconds)*time.Second
+	if owner.IsReader {
+		maxAge := getPolicyRetention(policy).getReaderHoldAge()
+		end := min(hlc.Timestamp(request.Timestamp), now).Add(maxAge)
+		if duration == 0 || end <= now {
+			return pb.NewError(denied, "user %q has no hold permission on the span, so a hold must have a timestamp and end %s after it",
+				owner.Principal, maxAge)
+		}
+		duration = min(duration, time.Duration(end-now))
+	}
+	record := findHold(policy, request.Name)
+	if record == nil {
+		record = &shardpb.HoldRecord{
+			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
+		}
+		if policy.Holds = append(policy.Holds, record); duration != 0 && policy.SizeVT() > maxExpiringPolicyBytes {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%d holds have more than %d bytes; release some, or let them expire",
+				len(policy.Holds), maxExpiringPolicyBytes)
+		}
+	} else if owner.IsReader && record.Hold.Principal != owner.Principal {
+		return pb.NewError(denied, "the hold %q belongs to another user", request.Name)
+	} else if !isRenewal(request, owner, record) {
+		return newInvalidError("a hold named %q exists with another span, timestamp or kind of expiration", request.Name)
+	}
+	record.Hold.Timestamp = max(record.Hold.Timestamp, request.Timestamp)
+	if record.Version, record.RemainingNanoseconds = policy.Version, int64(duration); duration != 0 {
+		record.Hold.ExpirationTimestamp = uint64(now.Add(duration))
+	}
+	return nil
+}
+
+// isRenewal reports whether request repeats record. Only an expiring hold may move to a later timestamp,
+// or be renewed by its owner for a part of its span.
+func isRenewal(request *pb.CreateHoldRequest, owner HoldOwner, record *shardpb.HoldRecord) bool {
+	hold, isExpiring := record.Hold, record.RemainingNanoseconds != 0
+	span, requested := hold.Span.GetKeySpan(), request.Span.GetKeySpan()
+	return isExpiring == (request.DurationSeconds != 0) &&
+		(span.Equal(requested) || isExpiring && owner.Principal == hold.Principal && span.ContainsSpan(requested)) &&
+		(request.Timestamp == 0 || request.Timestamp == hold.Timestamp || isExpiring && request.Timestamp > hold.Timestamp)
+}
+
+// activateHold calls done with the active hold that has the name and keys of requested. Several nodes may
+// run it for one hold.
+func (service *Service) activateHold(requested *pb.Hold, done func(*pb.Hold, *pb.Error)) {
+	logged, span := findHold(service.policy, requested.Name), requested.Span.GetKeySpan()
+	hasTimestamp := requested.Timestamp == 0 || requested.Timestamp == logged.GetHold().GetTimestamp()
+	switch {
+	case logged == nil || !hasTimestamp || !logged.Hold.Span.GetKeySpan().ContainsSpan(span):
+		logged = nil
+	case logged.Hold.IsPending:
+		span = logged.Hold.Span.GetKeySpan()
+	default:
+		done(logged.Hold, nil)
+		return
+	}
+	// If the hold is gone, the thresholds tell whether another node has refused it.
+	service.options.Coordinator.LogGCPolicy(span, service.policy, func(threshold hlc.Timestamp, failure *pb.Error) {
+		finish := func(failure *pb.Error) {
+			switch {
+			case failure != nil:
+				done(nil, failure)
+			case requested.Timestamp != 0 && hlc.Timestamp(requested.Timestamp) < threshold:
+				done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD,
+					"the hold's timestamp %d is below the GC threshold %d", requested.Timestamp, threshold))
+			case logged == nil:
+				done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the hold %q ended while it was being created", requested.Name))
+			default:
+				service.activateHold(requested, done)
+			}
+		}
+		if failure != nil || logged == nil {
+			finish(failure)
+			return
+		}
+		service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error {
+			resolveHold(policy, logged, threshold)
+			return nil
+		}, finish)
+	})
+}
+
+// resolveHold activates or removes a pending hold, given the highest GC threshold at which a shard logged it.
+func resolveHold(policy *shardpb.GCPolicy, logged *shardpb.HoldRecord, threshold hlc.Timestamp) {
+	switch record := findHold(policy, logged.Hold.Name); {
+	case record.GetVersion() != logged.Version || !record.Hold.IsPending:
+	case record.Hold.Timestamp != 0 && hlc.Timestamp(record.Hold.Timestamp) < threshold:
+		removeHold(policy, record)
+	default:
+		record.Hold.Timestamp, record.Hold.IsPending = max(record.Hold.Timestamp, uint64(max(threshold, hlc.MinValidTimestamp))), false
+	}
+}
+
+// ReleaseHold ends the hold with the given name if authorize permits it, and calls done with that hold,
+// or with nil if there is none. The shards follow within seconds.
+func (service *Service) ReleaseHold(name string, authorize func(*pb.Hold) *pb.Error, done func(*pb.Hold, *pb.Error)) {
+	var released *pb.Hold
+	service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error {
+		record := findHold(policy, name)
+		if record == nil {
+			return nil
+		}
+		released = record.Hold
+		removeHold(policy, record)
+		return authorize(released)
+	}, func(failure *pb.Error) { done(released, failure) })
+}

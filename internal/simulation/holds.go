@@ -1,0 +1,139 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/purge"
+)
+
+// finalHoldName is the hold under which checkReplicas reads.
+const finalHoldName = "final"
+
+// holdCall is one call of CreateHold.
+type holdCall struct {
+	name    string
+	process *simenv.Process
+	isDone  bool
+	// hold is set once the call is acknowledged.
+	hold *pb.Hold
+	// endTime is the earliest time at which the hold may end, or zero for never.
+	endTime time.Duration
+}
+
+func (call *holdCall) isInForce(now time.Duration) bool {
+	return call.hold != nil && (call.endTime == 0 || now < call.endTime)
+}
+
+// callAnyNode starts a call on a random running node, and returns its process. It fails if no node runs.
+func (cluster *cluster) callAnyNode(start func(*node.Node), fail func(*pb.Error)) *simenv.Process {
+	running := cluster.listRunning()
+	if len(running) == 0 {
+		fail(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node runs"))
+		return nil
+	}
+	gateway := drawElement(cluster.random, running...)
+	target := gateway.node
+	gateway.process.Post(func() { start(target) })
+	return gateway.process
+}
+
+func (cluster *cluster) createHold(name string, span keyspan.Span, duration time.Duration, done func(*pb.Error)) {
+	cluster.sendHold(&pb.CreateHoldRequest{Name: name, Span: pb.NewSpan(span), DurationSeconds: uint32(duration / time.Second)}, done)
+}
+
+func (cluster *cluster) sendHold(request *pb.CreateHoldRequest, done func(*pb.Error)) {
+	call := &holdCall{name: request.Name}
+	if request.DurationSeconds != 0 {
+		call.endTime = cluster.getTime() + time.Duration(request.DurationSeconds)*time.Second
+	}
+	cluster.observed.holds = append(cluster.observed.holds, call)
+	finish := func(hold *pb.Hold, failure *pb.Error) {
+		cluster.printEvent("hold %v: %v, %v", request, hold, failure)
+		cluster.countOutcome("hold", failure)
+		call.isDone, call.hold = true, hold
+		done(failure)
+	}
+	call.process = cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.CreateHold(request, purge.HoldOwner{}, finish) },
+		func(failure *pb.Error) { finish(nil, failure) })
+}
+
+func (cluster *cluster) releaseHold(name string, done func(*pb.Error)) {
+	for _, call := range cluster.observed.holds {
+		if call.name == name {
+			call.endTime = 1
+		}
+	}
+	cluster.callAnyNode(func(gateway *node.Node) {
+		gateway.Purges.ReleaseHold(name, func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+	}, done)
+}
+
+// scheduleHolds creates up to two holds during the faults, and releases some of them.
+func (cluster *cluster) scheduleHolds() {
+	for index := range drawElement(cluster.random, 0, 0, 1, 2) {
+		request := &pb.CreateHoldRequest{
+			Name: fmt.Sprint("hold ", index), Span: cluster.drawSpan(), DurationSeconds: drawElement[uint32](cluster.random, 0, 0, 1, 3, 60),
+		}
+		// If the wall clocks are wrong too, nothing tells a node how much time has passed.
+		if slices.Contains(cluster.faults, FaultClockStep) || slices.Contains(cluster.faults, FaultClockJump) {
+			request.DurationSeconds = 0
+		}
+		scheduleRelease := func(*pb.Error) {
+			cluster.world.Schedule(drawInterval(cluster.random, 2*cluster.loadDuration), func() {
+				if cluster.isFaultPhase() {
+					cluster.releaseHold(request.Name, func(*pb.Error) {})
+				}
+			})
+		}
+		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration), func() {
+			if cluster.random.IntN(2) == 0 {
+				request.Timestamp = cluster.drawTimestamp()
+			}
+			if cluster.isFaultPhase() {
+				cluster.sendHold(request, scheduleRelease)
+			}
+		})
+	}
+}
+
+// releaseHolds releases every hold, once no call can create it any more.
+func (cluster *cluster) releaseHolds() {
+	cluster.checkHolds()
+	for _, call := range cluster.observed.holds {
+		cluster.requireSuccess("the release of "+call.name, func(done func(*pb.Error)) {
+			if !call.isDone && call.process.IsAlive() {
+				done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "its creation has not returned"))
+			} else {
+				cluster.releaseHold(call.name, done)
+			}
+		})
+	}
+}
+
+// checkHolds checks that no replica's GC threshold has passed a hold that is in force.
+func (cluster *cluster) checkHolds() {
+	for _, call := range cluster.observed.holds {
+		if !call.isInForce(cluster.getTime()) {
+			continue
+		}
+		for _, machine := range cluster.listRunning() {
+			for _, info := range machine.node.Store.ListReplicas() {
+				if info.Descriptor.GetShardID() == identity.DirectoryShardID || !info.Descriptor.GetKeySpan().Overlaps(call.hold.Span.GetKeySpan()) {
+					continue
+				}
+				cluster.counts["checked: held replicas"]++
+				if info.GCThreshold > hlc.Timestamp(call.hold.Timestamp) {
+					cluster.reportFailure("shard %d on node %d has GC threshold %d, above the hold %v", info.Descriptor.Id, machine.id, info.GCThreshold, call.hold)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// observeFirstReport records when the directory has answered a process on the machine's current disk. Until
+// then a restored disk is a copy outside the cluster, of which no node can know.
+func (cluster *cluster) observeFirstReport(observed *machine) {
+	disk, directory := observed.disk, observed.node.Directory
+	var handleAnswer func(*pb.Error)
+	handleAnswer = func(failure *pb.Error) {
+		if failure != nil {
+			directory.Sync(handleAnswer)
+		} else {
+			cluster.observed.isReportedDisk[disk] = true
+		}
+	}
+	if observed.isRolledBack {
+		directory.Sync(handleAnswer)
+	}
+}
+
+// checkReceipts asks a node for the state of every purge. No file of any machine, running or not, may hold a
+// version that a purge in the state erased has removed.
+func (cluster *cluster) checkReceipts() {
+	var highest hlc.Timestamp
+	disks := map[*memfs.FS]bool{}
+	for _, machine := range cluster.machines {
+		if disks[machine.disk] = !machine.isRolledBack || cluster.observed.isReportedDisk[machine.disk]; machine.node != nil {
+			highest = max(highest, machine.node.Directory.GetWatermarks().Base)
+		}
+	}
+	purges := slices.DeleteFunc(slices.Clone(cluster.history.acknowledged), func(write *checker.Write) bool {
+		return len(write.RangeDeletes) == 0 || hlc.Timestamp(write.Commit) > max(highest, cluster.observed.erasedThrough)
+	})
+	if len(purges) == 0 {
+		return
+	}
+	checkProgress := func(progress *purge.Progress, failure *pb.Error) {
+		if failure != nil {
+			return
+		}
+		isErased := cluster.history.listErasedValues(purges, progress)
+		cluster.counts["checked: values of erased receipts"] += uint64(len(isErased))
+		for _, machine := range cluster.machines {
+			if disks[machine.disk] {
+				cluster.searchFiles(machine, isErased, progress.Now)
+			}
+		}
+	}
+	cluster.callAnyNode(func(gateway *node.Node) { gateway.Purges.GetProgress(checkProgress) }, func(*pb.Error) {})
+}
+
+// listErasedValues returns the values that those of purges remove whose receipts progress calls erased.
+func (history *history) listErasedValues(purges []*checker.Write, progress *purge.Progress) map[checker.ValueHash]bool {
+	isErased := map[checker.ValueHash]bool{}
+	for _, purged := range purges {
+		receipt := &pb.Purge{CommitTimestamp: purged.Commit}
+		for _, span := range purged.RangeDeletes {
+			receipt.Spans = append(receipt.Spans, pb.NewSpan(keyspan.Span{Start: []byte(span.Start), End: []byte(span.End)}))
+		}
+		if progress.DescribeErasure(receipt); receipt.State != pb.PurgeState_PURGE_STATE_ERASED {
+			continue
+		}
+		for _, write := range history.acknowledged {
+			for _, mutation := range write.Mutations {
+				containsKey := func(span *pb.Span) bool { return span.GetKeySpan().ContainsKey([]byte(mutation.Key)) }
+				if !mutation.IsDelete && write.Commit <= purged.Cutoff && slices.ContainsFunc(receipt.Spans, containsKey) {
+					isErased[mutation.Value] = true
+				}
+			}
+		}
+	}
+	return isErased
+}
+
+// checkSnapshotWatermarks checks that a node accounts for the rows of a snapshot from when it accepts the transfer.
+func (cluster *cluster) checkSnapshotWatermarks(receiver *store.Store) {
+	for _, state := range receiver.ListIncomingSnapshots() {
+		cluster.counts["checked: watermarks of snapshots"]++
+		if actual := receiver.GetWatermarks().GetLowestIn(state.Descriptor.GetKeySpan()); actual > state.GCThreshold {
+			cluster.reportFailure("erasure: a node has watermark %d, but has accepted a snapshot of shard %d with GC threshold %d",
+				actual, state.Descriptor.Id, state.GCThreshold)
+		}
+	}
+}
+
+// prepareLateRestore copies a random disk. The returned function, which is called once later purges are
+// erased, runs its node on that copy for a random time, and then stops it for a while.
+func (cluster *cluster) prepareLateRestore() (restore func()) {
+	target := drawElement(cluster.random, cluster.machines...)
+	backup := target.copyDisk()
+	return func() {
+		if cluster.failure != nil || len(cluster.machines) < 2*maxDamagedCount+1 || len(cluster.damaged) >= maxDamagedCount {
+			return
+		}
+		cluster.printEvent("node %d returns to a copy of its disk from before the erasure", target.id)
+		cluster.counts["disks restored after an erasure"]++
+		target.kill(time.Millisecond)
+		target.disk, target.isRolledBack, cluster.damaged[target.id] = backup, true, true
+		cluster.runFor(drawDuration(cluster.random, 2*time.Millisecond, 2*time.Second))
+		downtime := drawElement(cluster.random, time.Second, 6*time.Second)
+		target.kill(downtime)
+		cluster.runFor(downtime)
+		cluster.requireProgress(cluster.findProblem)
+		cluster.requireProgress(cluster.findUnerasedDisk)
+	}
+}
