@@ -22,8 +22,10 @@ does not once the founders' replicas have moved, because nobody dials them then.
 A contacted node joins the caller only if both have the same `--join`. Otherwise it waits: an unrelated new cluster that reuses
 an address must not become part of the old one.
 
-What remains: if every `--join` node is emptied, and no other member reaches any of them in those 1.5 s, they found a new cluster.
-With three or more addresses that takes more lost disks than the fault model allows. `Options.ClusterID` protects a client even then.
+That alone left a timeout in a safety property: after a site's outage, two emptied founders that start first still found a new
+cluster. So a cluster no longer grows beyond a list of one or two addresses, and a second cluster takes three lost disks. This
+costs one restart when a development cluster grows, and `tidemark local` does that itself. The listening period now matters only
+outside the fault model.
 
 ## Crashed founders
 

@@ -70,6 +70,16 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // StartNodes starts those of nodes that are down, and waits until all of them are ready.
 func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
+	for _, node := range cluster.outdatedNodes {
+		processID, err := node.GetProcessID()
+		if err = errors.Join(err, node.Stop(ctx)); err != nil {
+			return err
+		}
+		if processID != 0 && !slices.Contains(nodes, node) {
+			nodes = append(slices.Clip(nodes), node)
+		}
+	}
+	cluster.outdatedNodes = nil
 	for _, node := range nodes {
 		if err := cluster.StartProcess(node); err != nil {
 			return err

@@ -62,6 +62,9 @@ func (service *formationService) Join(ctx context.Context, request *pb.JoinReque
 	if !service.hasNode {
 		return nil, status.Error(codes.Unavailable, "the node is starting")
 	}
+	if err := service.server.checkJoinList(ctx, request.Token); err != nil {
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	registration, err := callOnLoop(ctx, service.server, func(done func(*directory.Registration, *pb.Error)) {
 		service.server.node.Directory.Register(request.Token, request.Address, request.Zone, request.MaxVersion, done)
 	})
@@ -245,6 +248,9 @@ func planFounding(token string, joinAddresses []string, results []probeResult) (
 // cluster finds itself even if every address has changed. It returns an error if other nodes
 // answer there, and all of them belong to another cluster.
 func (server *Server) checkJoinAddresses(ctx context.Context) error {
+	if err := server.checkJoinList(ctx, ""); err != nil {
+		return err
+	}
 	stored := server.identity.Load()
 	var mismatch error
 	var hasPeer bool

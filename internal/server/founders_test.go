@@ -70,18 +70,52 @@ func TestTwoEmptiedFoundersRejoinTheirCluster(t *testing.T) {
 	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:2])
 }
 
-func TestEmptiedFounderWithoutReplicasRejoinsItsCluster(t *testing.T) {
+func TestClusterDoesNotGrowBeyondAShortJoinList(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
-	growCluster(t, cluster, 5)
-	fleet := pb.NewFleetClient(dialNode(t, cluster.Nodes[1]))
+	var shortList string
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 2, ConfigureProcess: func(_ *local.Node, process *local.Process) {
+		if shortList != "" {
+			index := slices.IndexFunc(process.Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--join=") })
+			process.Arguments[index] = "--join=" + shortList
+		}
+	}})
+	founders := strings.Join(cluster.GetEndpoints(), ",")
+	shortList = founders
+	added, err := cluster.AddNodes(1)
+	require.NoError(t, err)
+	require.NoError(t, cluster.StartProcess(added[0]))
+	waitForPage(t, added[0], "/readyz", http.StatusServiceUnavailable, "restart them with at least 3 addresses")
+
+	shortList = ""
+	require.NoError(t, added[0].Kill())
+	require.NoError(t, cluster.StartNodes(newStartContext(t), added...))
 	require.Eventually(t, func() bool {
-		// This is refused until the directory has a report from every node.
-		_, _ = fleet.SetNodeState(t.Context(), &pb.SetNodeStateRequest{NodeId: 1, State: pb.NodeState_NODE_STATE_DECOMMISSIONING})
-		listed, err := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
-		return err == nil && len(listed.Nodes) > 0 && listed.Nodes[0].State == pb.NodeState_NODE_STATE_DECOMMISSIONED
-	}, 2*time.Minute, 100*time.Millisecond)
-	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:1])
+		listed, err := pb.NewFleetClient(dialNode(t, cluster.Nodes[0])).ListNodes(t.Context(), &pb.ListNodesRequest{})
+		return err == nil && len(listed.Nodes) == 3
+	}, time.Minute, 50*time.Millisecond)
+
+	shortList = founders
+	require.NoError(t, cluster.Nodes[0].Stop(newStartContext(t)))
+	require.NoError(t, cluster.StartProcess(cluster.Nodes[0]))
+	require.Eventually(t, func() bool { return cluster.Nodes[0].GetExitError() != nil }, time.Minute, 50*time.Millisecond)
+	require.ErrorContains(t, cluster.Nodes[0].GetExitError(), "restart them with at least 3 addresses")
+}
+
+func TestEmptiedFoundersWithoutReplicasRejoinTheirCluster(t *testing.T) {
+	t.Parallel()
+	const founderCount = 3
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: founderCount})
+	growCluster(t, cluster, 5)
+	fleet := pb.NewFleetClient(dialNode(t, cluster.Nodes[founderCount]))
+	for index := range uint32(founderCount) {
+		require.Eventually(t, func() bool {
+			// This is refused until the directory has a report from every node.
+			_, _ = fleet.SetNodeState(t.Context(), &pb.SetNodeStateRequest{NodeId: index + 1, State: pb.NodeState_NODE_STATE_DECOMMISSIONING})
+			listed, err := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
+			return err == nil && len(listed.Nodes) > founderCount && listed.Nodes[index].State == pb.NodeState_NODE_STATE_DECOMMISSIONED
+		}, 2*time.Minute, 100*time.Millisecond)
+	}
+	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:founderCount])
 }
 
 func TestNodeAtTheAddressOfAMemberFoundsNoCluster(t *testing.T) {
