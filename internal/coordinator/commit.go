@@ -131,6 +131,10 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 	if code := failure.GetCode(); code == pb.ErrorCode_ERROR_CODE_DISK_FULL || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 		commit.refusal = failure
 	}
+	if failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
+		// The abort moves the home shard past a participant's GC threshold, so that the next attempt passes it.
+		highestPrepare = max(highestPrepare, hlc.Timestamp(failure.Timestamp))
+	}
 	decide := &shardpb.Decide{
 		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
 	}

@@ -1,6 +1,9 @@
 package hlc
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // TimeSource reads a node's physical clocks.
 type TimeSource interface {
@@ -18,7 +21,15 @@ type Clock struct {
 	highest   Timestamp
 	// referenceOrigin is the peers' median wall time at monotonic time zero, or zero if unknown.
 	referenceOrigin Timestamp
+	// The ranges hold the values of referenceOrigin in the period that ends at periodEnd, and in the one before.
+	currentRange, previousRange originRange
+	periodEnd                   time.Duration
 }
+
+// rangePeriod is the least time for which GetRecentRange remembers a step of the reference.
+const rangePeriod = 10 * time.Minute
+
+type originRange struct{ lowest, highest Timestamp }
 
 // NewClock returns a clock that tolerates offsets of up to maxOffset between nodes.
 func NewClock(source TimeSource, maxOffset time.Duration) *Clock {
@@ -35,7 +46,21 @@ func (clock *Clock) SetReference(median Timestamp) {
 		// What was observed so far was checked only against the local wall time.
 		clock.highest = min(clock.highest, median.Add(clock.maxOffset))
 	}
-	clock.referenceOrigin = median.Add(-clock.source.GetMonotonicTime())
+	now := clock.source.GetMonotonicTime()
+	origin := median.Add(-now)
+	clock.referenceOrigin = origin
+	if now >= clock.periodEnd {
+		fresh := originRange{origin, origin}
+		clock.previousRange, clock.currentRange, clock.periodEnd = cmp.Or(clock.currentRange, fresh), fresh, now+rangePeriod
+	}
+	clock.currentRange = originRange{min(clock.currentRange.lowest, origin), max(clock.currentRange.highest, origin)}
+}
+
+// GetRecentRange returns the lowest and highest present time that any recent reference implies. After
+// a step of most clocks it is unknown which side was right. The clock must have had a reference.
+func (clock *Clock) GetRecentRange() (earliest, latest Timestamp) {
+	now, current, previous := clock.source.GetMonotonicTime(), clock.currentRange, clock.previousRange
+	return min(current.lowest, previous.lowest).Add(now), max(current.highest, previous.highest).Add(now)
 }
 
 // ClearReference returns the clock to its state before SetReference.

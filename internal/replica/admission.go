@@ -105,8 +105,10 @@ func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) 
 func (replica *Replica) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
 	// The write may have finished, and its values may have been reported erased.
 	if threshold := max(replica.state.GCThreshold, replica.leadership.admission.gcThreshold); hlc.Timestamp(prepare.PendingTimestamp) < threshold {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
+		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
 			prepare.PendingTimestamp, threshold, replica.shardID)
+		failure.Timestamp = uint64(threshold)
+		return failure
 	}
 	if failure := replica.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
 		return failure

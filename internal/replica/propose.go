@@ -54,6 +54,10 @@ func (replica *Replica) submitWrite(request *pb.WriteRequest, respond Responder,
 		respond(&pb.Response{Error: failure})
 		return
 	}
+	if failure := replica.checkRequestTimestamp(id.Timestamp); failure != nil && !mustDefer { // A deferred retry may have a result.
+		respond(&pb.Response{Error: failure})
+		return
+	}
 	if mustDefer || !replica.leadership.hasFreshFloor(arrivalTime) {
 		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}, arrivalTime: arrivalTime})
 		return
@@ -91,8 +95,10 @@ func (replica *Replica) submitCommand(command *shardpb.Command, done func(shard.
 		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command, arrivalTime: arrivalTime})
 		return
 	}
-	admission := &replica.leadership.admission
-	admission.gcThreshold = max(admission.gcThreshold, hlc.Timestamp(command.GetAdvanceGc().GetThreshold()))
+	if advance, admission := command.GetAdvanceGc(), &replica.leadership.admission; advance != nil {
+		oldestRequest, _ := replica.getRequestWindow()
+		advance.RequestThreshold, admission.gcThreshold = uint64(oldestRequest), max(admission.gcThreshold, hlc.Timestamp(advance.Threshold))
+	}
 	previousSize := replica.leadership.batch.GetSize()
 	replica.leadership.batch.AddCommand(command)
 	replica.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)

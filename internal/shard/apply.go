@@ -151,6 +151,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	case *shardpb.Command_Finish:
 		result.Error = machine.applyFinish(kind.Finish, timestamp)
 	case *shardpb.Command_AdvanceGc:
+		machine.results.expireResults(hlc.Timestamp(kind.AdvanceGc.GetRequestThreshold()), timestamp)
 		machine.advanceGC(hlc.Timestamp(kind.AdvanceGc.GetThreshold()), timestamp)
 	case *shardpb.Command_Split:
 		if result.Error = machine.checkSplit(kind.Split); result.Error == nil {
@@ -181,7 +182,6 @@ func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	state := &machine.state
 	threshold = min(threshold, state.getGCLimit(timestamp), state.GetUnresolvedWatermark())
 	state.GCThreshold = max(state.GCThreshold, threshold)
-	machine.results.advanceThreshold(timestamp.Add(-RequestLifetime))
 	machine.results.clearValueHashes(state.GCThreshold)
 }
 

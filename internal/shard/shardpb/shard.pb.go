@@ -708,10 +708,13 @@ func (x *Cancel) GetGeneration() uint64 {
 // AdvanceGC raises the GC threshold, which stays below every pending and prepared write and obeys
 // the shard's GCPolicy, and evicts the results of expired requests.
 type AdvanceGC struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Threshold     uint64                 `protobuf:"fixed64,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Threshold uint64                 `protobuf:"fixed64,1,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// The results of request IDs with lower timestamps are evicted. Entries of format version 1 lack it:
+	// they evict and refuse every ID that is 10 minutes older than the command.
+	RequestThreshold uint64 `protobuf:"fixed64,8,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdvanceGC) Reset() {
@@ -747,6 +750,13 @@ func (*AdvanceGC) Descriptor() ([]byte, []int) {
 func (x *AdvanceGC) GetThreshold() uint64 {
 	if x != nil {
 		return x.Threshold
+	}
+	return 0
+}
+
+func (x *AdvanceGC) GetRequestThreshold() uint64 {
+	if x != nil {
+		return x.RequestThreshold
 	}
 	return 0
 }
@@ -2006,9 +2016,10 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\")\n" +
+	"generation\"V\n" +
 	"\tAdvanceGC\x12\x1c\n" +
-	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\"\x99\x02\n" +
+	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\x12+\n" +
+	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\"\x99\x02\n" +
 	"\bGCPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12/\n" +
 	"\x13history_nanoseconds\x18\x02 \x01(\x03R\x12historyNanoseconds\x12@\n" +
