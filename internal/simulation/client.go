@@ -69,6 +69,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 		target.onStop = append(target.onStop, func() { fail(true) })
 		responseCount := 0
 		process.Post(func() {
+			cluster.recordCutoffDeadline(request)
 			cluster.serveThroughGate(target, received, func(response *pb.Response) {
 				if responseCount++; responseCount > 1 {
 					cluster.reportFailure("node %d responded twice to %v", id, request)

@@ -19,13 +19,14 @@ type history struct {
 	timestamps []uint64
 	// markers maps the unique start of each value to its hash.
 	markers map[marker]checker.ValueHash
+	cutoffs cutoffObservations
 	// highestTimestamp is the highest one that a response has contained.
 	highestTimestamp uint64
 	activeCount      int
 }
 
 func newHistory() history {
-	return history{markers: map[marker]checker.ValueHash{}}
+	return history{cutoffs: newCutoffObservations(), markers: map[marker]checker.ValueHash{}}
 }
 
 func (history *history) export() checker.History {
@@ -71,6 +72,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	history.writes = append(history.writes, record)
 	history.activeCount++
 	finish := func(response *pb.Response) {
+		record.CutoffTime = cmp.Or(record.CutoffTime, cluster.getCutoffTime(write))
 		cluster.recordOutcome(record, response)
 		if response.Error == nil && write.Id != nil && cluster.isFaultPhase() && cluster.random.IntN(8) == 0 {
 			client.scheduleLateRetry(write, record.Commit)
@@ -87,6 +89,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 				finish(response)
 				return
 			}
+			record.CutoffTime = cluster.getCutoffTime(write)
 			write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
 			client.sendWithReruns(write, deadline, finish)
 		})
