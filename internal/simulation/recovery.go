@@ -49,6 +49,9 @@ func (cluster *cluster) checkRecovery() {
 	cluster.requireSuccess("a scan after the purge", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
 	if cluster.failure == nil && cluster.waitsForErasure {
 		purge := cluster.history.acknowledged[len(cluster.history.acknowledged)-1]
+		if cluster.hasLargeClockErrors { // The history of a shard that is ahead ends only after the clocks reach it.
+			cluster.runFor(max(hlc.Timestamp(purge.Commit).ToTime().Sub(cluster.world.GetWallTime()), 0))
+		}
 		cluster.requireProgress(func() error {
 			if actual := cluster.observed.erasedThrough; uint64(actual) < purge.Commit {
 				return fmt.Errorf("the purge at %d is not reported erased: the watermark is %d", purge.Commit, actual)
@@ -212,7 +215,7 @@ func (cluster *cluster) compareDigests(timestamp hlc.Timestamp, done func(*pb.Er
 	for _, replicas := range cluster.listShards() {
 		id, span, timestamp := replicas.descriptor.GetShardID(), replicas.descriptor.GetKeySpan(), timestamp
 		if id == identity.DirectoryShardID { // No hold applies to it.
-			timestamp = hlc.FromTime(cluster.world.GetWallTime())
+			timestamp = max(hlc.FromTime(cluster.world.GetWallTime()), hlc.Timestamp(cluster.history.highestTimestamp))
 		}
 		var expected *shard.Digest
 		for _, member := range replicas.descriptor.Replicas {

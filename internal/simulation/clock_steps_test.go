@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+func TestWritesResumeAfterMostClocksWereADayAhead(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, addShardAndMachine, func(scenario *scenario) {
+				earlier := scenario.makePut(1)
+				require.Nil(scenario.t, scenario.tryWrite(earlier))
+				commit := scenario.history.highestTimestamp
+				for _, machine := range scenario.machines[:3] {
+					machine.setClockOffset(24 * time.Hour)
+				}
+				if isRestarted {
+					scenario.powerOffAll()
+				}
+				scenario.runFor(3 * time.Second)
+				scenario.correctClocks()
+				scenario.runFor(time.Second)
+				scenario.client = scenario.newClient(true, 3*time.Second)
+				scenario.putKey(2, 1)
+				scenario.putAcrossShards()
+				scenario.purgeAll()
+				// A node that has known only the wrong time evicts the result.
+				if retry := scenario.sendOnce(scenario.machines[0], &pb.Request{Write: earlier}); isRestarted && retry.Error != nil {
+					require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, retry.Error.Code)
+				} else {
+					require.Equal(scenario.t, commit, retry.Write.GetCommitTimestamp())
+				}
+				require.Nil(scenario.t, scenario.tryScan())
+			})
+		})
+	}
+}
+
+func TestRequestIDFarFromTheClockIsRefused(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		sendPut := func(offset time.Duration) pb.ErrorCode {
+			write := scenario.makePut(1)
+			write.Id = &pb.RequestId{ClientId: 7, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime().Add(offset)))}
+			return scenario.sendOnce(scenario.machines[0], &pb.Request{Write: write}).Error.GetCode()
+		}
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, sendPut(shard.RequestLifetime+time.Minute))
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, sendPut(-shard.RequestLifetime-time.Minute))
+	})
+}
+
+func TestTwoFoundersRecoverFromOneWrongClock(t *testing.T) {
+	cluster := newCluster(Options{Log: getEventWriter()})
+	cluster.parameters = parameters{
+		machineCount: founderCount, missingFounderCount: 3, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
+		historyDuration: longHistory, erasureDeadline: 6 * longHistory, repairDelay: time.Hour, clockResolution: 1,
+	}
+	cluster.startMachines()
+	cluster.machines[0].setClockOffset(time.Hour)
+	cluster.runFor(2 * time.Second)
+	cluster.machines[0].setClockOffset(0)
+	cluster.checkRecovery()
+	require.NoError(t, cluster.finish().Err)
+}
