@@ -83,6 +83,10 @@ type Directory struct {
 	isDraining    bool
 	search        serviceSearch
 
+	admission      admissionState
+	loggedState    pb.NodeState
+	addressChecker AddressChecker
+
 	cacheFile *cacheFile
 	reporter  *reporter
 	meter     *usageMeter
@@ -134,6 +138,7 @@ func Open(options Options) (*Directory, error) {
 	relayMethod.Handle(options.Endpoint, directory.handleRelayRequest)
 	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
+	options.Store.SetReplicaAdmission(directory.checkNewReplica)
 	options.Store.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{
 		OnRoute:          directory.observeLocalRoute,
@@ -289,6 +294,7 @@ func (directory *Directory) applyClusterState() {
 		directory.options.OnFailure(err)
 		return
 	}
+	directory.logNodeState()
 	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
 	directory.options.Store.SetReportedErasedThrough(directory.catalog.getCluster().GetWatermarkMap().Base)
 	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))

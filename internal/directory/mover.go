@@ -103,6 +103,9 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
 			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
 		}
+		if mover.nodes[id].addressCheck.failure != "" { // Like a full node, it keeps its replicas and receives none.
+			nodes[index].IsFull = true
+		}
 	}
 	return placement.NewTopology(nodes)
 }
@@ -243,6 +246,8 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 		return newInvalidError("shard %d already has a voter on node %d", shardID, to)
 	case mover.nodes[to] != nil && mover.getSummary(to) == nil:
 		return newUnavailableError("node %d has not reported to the directory", to)
+	case mover.nodes[to] != nil && mover.nodes[to].addressCheck.failure != "":
+		return newInvalidError("%s", mover.nodes[to].addressCheck.failure)
 	case !mover.topology.GetNode(to).CanReceive():
 		return newInvalidError("node %d cannot receive a replica: it is unknown, full or being removed", to)
 	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):

@@ -55,6 +55,8 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "not the leader")
 	case route.Shard.Generation != order.Generation:
 		refuse(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the descriptor has changed")
+	case order.AddNodeId != 0 && !IsActive(directory.GetNode(identity.NodeID(order.AddNodeId))):
+		done(newInvalidError("node %d is not active, and cannot receive a replica", order.AddNodeId))
 	case order.AddNodeId != 0:
 		options.Store.AddReplica(shardID, order.Generation, identity.NodeID(order.AddNodeId), identity.ReplicaID(order.ReplacesId), done)
 	case len(order.SplitKeys) > 0:

@@ -34,6 +34,9 @@ type reporter struct {
 	// measuredLeaders holds the leaderships of the last measurement, until the balancer has run on them.
 	measuredLeaders     []store.ReplicaInfo
 	isSynced, hasFailed bool
+	// addressFailure is why the service cannot connect to this node, or empty.
+	addressFailure     string
+	isAddressUnchecked bool
 	// waiters are called after the next complete exchange.
 	waiters []func(*pb.Error)
 }
@@ -61,6 +64,7 @@ func (reporter *reporter) runTick() {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
 		if replica.IsLeader {
+			reporter.cancelObsoleteMove(replica)
 			reporter.measuredLeaders = append(reporter.measuredLeaders, replica)
 		}
 	}
@@ -224,6 +228,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}
+	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)
 	reporter.isSynced = reporter.isSynced || !feed.HasMore
 	reporter.balancer.observeLoads(feed)
 	if leaders := reporter.measuredLeaders; leaders != nil {

@@ -227,6 +227,10 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		}})
 	case request.SetSetting != nil:
 		submit(func(transaction *transaction) *pb.Error { return transaction.setSetting(request.SetSetting) })
+	case request.ReadNodeId != 0:
+		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+			return &directorypb.ServiceResponse{Node: transaction.getNode(identity.NodeID(request.ReadNodeId))}
+		}})
 	case request.ReadSetting != "":
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
 			return &directorypb.ServiceResponse{Setting: transaction.get(getSettingKey(request.ReadSetting))}

@@ -100,7 +100,7 @@ func (service *service) finishDecommissions() {
 		if IsActive(node) || node.IsErased || summary.GetReplicaCount() > 0 || !service.hasAllReports() {
 			continue
 		}
-		isErased := service.hasNoRows(id) && node.RegressedWatermarks == nil
+		isErased := service.hasLearnedRemoval(id) && service.hasNoRows(id) && node.RegressedWatermarks == nil
 		if IsRemoved(node) && !isErased {
 			continue
 		}

@@ -24,6 +24,9 @@ type nodeState struct {
 	reportTime time.Duration
 	// sentSequence is the last record of the latest complete feed.
 	sentSequence uint64
+	// recordSequence is the last record that the node had when it made the report.
+	recordSequence uint64
+	addressCheck   addressCheck
 }
 
 func (service *service) getReportTimeout() time.Duration {
@@ -62,6 +65,8 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
+	state.recordSequence = report.RecordSequence
+	service.checkAddress(id, report.Address)
 	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion ||
 		!proto.Equal(node.Retention, report.Retention) {
 		service.update(func(transaction *transaction) {
@@ -113,7 +118,7 @@ func (service *service) listSummaries() *directorypb.ServiceResponse {
 	}
 	response := &directorypb.ServiceResponse{}
 	for _, node := range service.catalog.nodeIDs {
-		if summary := service.getSummary(node); summary != nil {
+		if summary := service.getSummary(node); summary != nil && service.nodes[node].addressCheck.failure == "" {
 			response.Summaries = append(response.Summaries, summary)
 		}
 	}

@@ -226,6 +226,13 @@ func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, repl
 	replica.proposeReplicas(append(slices.Clip(descriptor.Replicas), learner), done)
 }
 
+// CancelMove makes one attempt to remove the learner, if there is one.
+func (replica *Replica) CancelMove() {
+	if replica.checkDescriptorChange() == nil && findRole(replica.state.Descriptor, roleLearner) != nil {
+		replica.removeLearner(func(*pb.Error) {})
+	}
+}
+
 func (replica *Replica) removeLearner(done func(*pb.Error)) {
 	replicas := slices.Clone(replica.state.Descriptor.Replicas)
 	replica.proposeReplicas(slices.DeleteFunc(replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role == roleLearner }), done)

@@ -214,7 +214,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 
 // describeReplicas returns the fields of the node's status that only the loop can read.
 func (server *Server) describeReplicas() *pb.NodeStatus {
-	status := &pb.NodeStatus{IsReady: !server.isStopping.Load()}
+	status := &pb.NodeStatus{IsReady: !server.isStopping.Load() && server.node.Directory.CheckReadiness() == nil}
 	status.LeadRestriction = describeRestrictions(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID))
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := info.MakeReport()

@@ -76,6 +76,9 @@ func (server *Server) checkReadiness(ctx context.Context) error {
 	if server.isStopping.Load() {
 		return errors.New("the node is shutting down")
 	}
+	if reason, err := readOnLoop(ctx, server, server.node.Directory.CheckReadiness); reason != nil || err != nil {
+		return errors.Join(reason, err)
+	}
 	status, err := readOnLoop(ctx, server, server.describeReplicas)
 	if err == nil && !status.IsReady {
 		return errors.New("the node has not caught up with its peers; 'tidemark status' has the details")

@@ -65,6 +65,8 @@ type Server struct {
 	isStopping    atomic.Bool
 	// fail ends Run with an error.
 	fail context.CancelCauseFunc
+	// nodeFailure receives the node's first fatal error, even once a shutdown has begun.
+	nodeFailure chan error
 
 	loop     *osenv.Loop
 	executor *osenv.Executor
@@ -116,6 +118,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	osenv.RaiseTimerSlack()
 	server := &Server{config: config, logger: config.Logger, startTime: time.Now(), bootID: identity.BootID(rand.Uint64() | 1)}
+	server.nodeFailure = make(chan error, 1)
 	server.setBudgets(config.MemoryBytes / budgetShare)
 	server.metrics = newMetrics(server)
 	server.setStartupReason("it is looking for its cluster")
@@ -168,7 +171,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	go func() { _ = httpServer.Serve(router.newListener(router.httpConnections)) }()
 	defer httpServer.Close()
 	server.framedServer = server.startFramedServer(router.newListener(router.framedConnections))
-	defer server.framedServer.stopAfter(0)
+	defer server.framedServer.closeConnections() // A failed node never answers the requests that its streams wait for.
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
 	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.inbound)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
@@ -188,6 +191,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	if err := server.startNode(ctx, peerListener); err != nil {
 		return err
 	}
+	server.node.Directory.SetAddressChecker(server.makeAddressChecker(ctx))
 	server.grpcServer = server.newGRPCServer()
 	for _, register := range services {
 		register(server)
@@ -213,7 +217,25 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		// The state of a failed node is unknown, so it neither drains nor writes.
 		return err
 	}
-	return server.stop()
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.stop() }()
+	select {
+	case err := <-server.nodeFailure:
+		return err
+	case err := <-stopped:
+		return err
+	}
+}
+
+// failNode ends the loop after its current cycle, and Run with an error.
+func (server *Server) failNode(cause error) {
+	err := fmt.Errorf("the node cannot continue: %w", cause)
+	server.loop.RequestStop()
+	server.fail(err)
+	select {
+	case server.nodeFailure <- err:
+	default:
+	}
 }
 
 // startNode recovers the node from its files. The loop does not run yet.
@@ -246,7 +268,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: server.network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		OnFailure: func(err error) { server.fail(fmt.Errorf("the node cannot continue: %w", err)) },
+		OnFailure: server.failNode,
 	}
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}

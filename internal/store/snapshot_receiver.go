@@ -130,6 +130,10 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		return makeRefusal("the disk is full")
+	case local == nil && store.checkNewReplica != nil:
+		if err := store.checkNewReplica(snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role); err != nil {
+			return makeRefusal("%v", err)
+		}
 	case local == nil:
 	case local.isBusy || local.replicaID != snapshot.spec.ReplicaID:
 		return makeRefusal("the node holds another replica of the shard")

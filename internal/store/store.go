@@ -81,6 +81,9 @@ type Store struct {
 	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
 	earlyVotes map[identity.ShardID]replica.Message
 
+	// checkNewReplica may be nil.
+	checkNewReplica func(pb.ReplicaRole) error
+
 	observers   []Observer
 	outgoing    outgoingSnapshots
 	incoming    map[identity.ShardID]*incomingSnapshot

@@ -1612,14 +1612,17 @@ type Feed struct {
 	// Serialized Records, in sequence order. The service encodes each once for all nodes.
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
 	// The next report should follow at once, for the remaining records and hints.
-	HasMore       bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	Hints         []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
-	HintSequence  uint64        `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
-	ErasureEpoch  uint64        `protobuf:"fixed64,6,opt,name=erasure_epoch,json=erasureEpoch,proto3" json:"erasure_epoch,omitempty"`
-	ClusterLoad   *ClusterLoad  `protobuf:"bytes,7,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
-	PeerLoads     []*PeerLoad   `protobuf:"bytes,8,rep,name=peer_loads,json=peerLoads,proto3" json:"peer_loads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasMore      bool          `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	Hints        []*LeaderHint `protobuf:"bytes,4,rep,name=hints,proto3" json:"hints,omitempty"`
+	HintSequence uint64        `protobuf:"varint,5,opt,name=hint_sequence,json=hintSequence,proto3" json:"hint_sequence,omitempty"`
+	ErasureEpoch uint64        `protobuf:"fixed64,6,opt,name=erasure_epoch,json=erasureEpoch,proto3" json:"erasure_epoch,omitempty"`
+	ClusterLoad  *ClusterLoad  `protobuf:"bytes,7,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
+	PeerLoads    []*PeerLoad   `protobuf:"bytes,8,rep,name=peer_loads,json=peerLoads,proto3" json:"peer_loads,omitempty"`
+	// Why the service cannot connect to the node's address, and whether it is trying to.
+	AddressFailure    string `protobuf:"bytes,30,opt,name=address_failure,json=addressFailure,proto3" json:"address_failure,omitempty"`
+	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -1708,6 +1711,20 @@ func (x *Feed) GetPeerLoads() []*PeerLoad {
 	return nil
 }
 
+func (x *Feed) GetAddressFailure() string {
+	if x != nil {
+		return x.AddressFailure
+	}
+	return ""
+}
+
+func (x *Feed) GetIsCheckingAddress() bool {
+	if x != nil {
+		return x.IsCheckingAddress
+	}
+	return false
+}
+
 type SetSettingRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Setting *Setting               `protobuf:"bytes,1,opt,name=setting,proto3" json:"setting,omitempty"`
@@ -1777,7 +1794,9 @@ type ServiceRequest struct {
 	ListSummaries bool                           `protobuf:"varint,9,opt,name=list_summaries,json=listSummaries,proto3" json:"list_summaries,omitempty"`
 	ListUsages    bool                           `protobuf:"varint,10,opt,name=list_usages,json=listUsages,proto3" json:"list_usages,omitempty"`
 	// The name of a setting to read linearizably.
-	ReadSetting        string `protobuf:"bytes,20,opt,name=read_setting,json=readSetting,proto3" json:"read_setting,omitempty"`
+	ReadSetting string `protobuf:"bytes,20,opt,name=read_setting,json=readSetting,proto3" json:"read_setting,omitempty"`
+	// The node whose record to read linearizably.
+	ReadNodeId         uint32 `protobuf:"varint,30,opt,name=read_node_id,json=readNodeId,proto3" json:"read_node_id,omitempty"`
 	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1890,6 +1909,13 @@ func (x *ServiceRequest) GetReadSetting() string {
 	return ""
 }
 
+func (x *ServiceRequest) GetReadNodeId() uint32 {
+	if x != nil {
+		return x.ReadNodeId
+	}
+	return 0
+}
+
 func (x *ServiceRequest) GetGetErasureEvidence() bool {
 	if x != nil {
 		return x.GetErasureEvidence
@@ -1911,6 +1937,7 @@ type ServiceResponse struct {
 	Usages    []*ShardUsage  `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
 	// Unset if the setting was never written.
 	Setting         *Record          `protobuf:"bytes,20,opt,name=setting,proto3" json:"setting,omitempty"`
+	Node            *NodeRecord      `protobuf:"bytes,30,opt,name=node,proto3" json:"node,omitempty"`
 	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2005,6 +2032,13 @@ func (x *ServiceResponse) GetUsages() []*ShardUsage {
 func (x *ServiceResponse) GetSetting() *Record {
 	if x != nil {
 		return x.Setting
+	}
+	return nil
+}
+
+func (x *ServiceResponse) GetNode() *NodeRecord {
+	if x != nil {
+		return x.Node
 	}
 	return nil
 }
@@ -2422,7 +2456,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xe4\x02\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xbd\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -2433,10 +2467,12 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\rerasure_epoch\x18\x06 \x01(\x06R\ferasureEpoch\x12E\n" +
 	"\fcluster_load\x18\a \x01(\v2\".tidemark.directory.v1.ClusterLoadR\vclusterLoad\x12>\n" +
 	"\n" +
-	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\"z\n" +
+	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\x12'\n" +
+	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
+	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x92\x05\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xb4\x05\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -2451,8 +2487,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vlist_usages\x18\n" +
 	" \x01(\bR\n" +
 	"listUsages\x12!\n" +
-	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x120\n" +
-	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xa9\x04\n" +
+	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x12 \n" +
+	"\fread_node_id\x18\x1e \x01(\rR\n" +
+	"readNodeId\x120\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xe0\x04\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2462,7 +2500,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tpre_split\x18\x06 \x01(\v2\x1d.tidemark.v1.PreSplitResponseR\bpreSplit\x12@\n" +
 	"\tsummaries\x18\a \x03(\v2\".tidemark.directory.v1.NodeSummaryR\tsummaries\x129\n" +
 	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x127\n" +
-	"\asetting\x18\x14 \x01(\v2\x1d.tidemark.directory.v1.RecordR\asetting\x12Q\n" +
+	"\asetting\x18\x14 \x01(\v2\x1d.tidemark.directory.v1.RecordR\asetting\x125\n" +
+	"\x04node\x18\x1e \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x12Q\n" +
 	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\"\xcd\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
@@ -2594,19 +2633,20 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	14, // 43: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
 	15, // 44: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
 	8,  // 45: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	19, // 46: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	21, // 47: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	15, // 48: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	27, // 49: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	28, // 50: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	41, // 51: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	39, // 52: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	14, // 53: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	2,  // 46: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	19, // 47: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	21, // 48: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	15, // 49: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	27, // 50: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	28, // 51: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	41, // 52: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	39, // 53: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	14, // 54: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }

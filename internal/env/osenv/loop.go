@@ -133,9 +133,14 @@ func (loop *Loop) Run() {
 // Stop ends Run after the current cycle and waits for it. The loop itself must not call it.
 // Afterwards the caller may use the state that belonged to the loop.
 func (loop *Loop) Stop() {
+	loop.RequestStop()
+	<-loop.stopped
+}
+
+// RequestStop ends Run after the current cycle, and does not wait. It is safe for concurrent use.
+func (loop *Loop) RequestStop() {
 	loop.isStopping.Store(true)
 	loop.Post(func() {})
-	<-loop.stopped
 }
 
 // waitForWork returns when the next cycle should start, with the poller's events collected.

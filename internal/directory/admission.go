@@ -1,0 +1,67 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/store"
+)
+
+// A move order, and the snapshot that follows it, can be delayed for any time, so the target is the
+// fence. It refuses a new replica according to its own record, and the service stops waiting for its
+// erasure only after it has reported that it knows of its removal.
+
+// admissionState is the result of a linearizable read of the node's record, once for each process. The
+// cache file may be old, and a deposed service may still answer reports.
+type admissionState struct {
+	confirmed *directorypb.NodeRecord
+	isReading bool
+}
+
+// checkNewReplica reports why the node must not create a replica with the given role.
+func (directory *Directory) checkNewReplica(role pb.ReplicaRole) error {
+	node, admission := directory.options.NodeID, &directory.admission
+	switch {
+	case IsRemoved(directory.GetNode(node)) || IsRemoved(admission.confirmed):
+		return fmt.Errorf("node %d was removed from the cluster", node)
+	case role != pb.ReplicaRole_REPLICA_ROLE_LEARNER: // Its shard, which may be the directory, can need it for a quorum.
+		return nil
+	case !IsActive(directory.GetNode(node)):
+		return fmt.Errorf("node %d is being decommissioned", node)
+	case admission.confirmed != nil:
+		return nil
+	case !admission.isReading:
+		admission.isReading = true
+		directory.callService(&directorypb.ServiceRequest{ReadNodeId: uint32(node)}, callTimeout, func(response *directorypb.ServiceResponse) {
+			*admission = admissionState{confirmed: response.Node}
+		})
+	}
+	return errors.New("the node first confirms its state with the directory")
+}
+
+// cancelObsoleteMove removes a learner that its node would refuse from a shard that this node leads.
+func (directory *Directory) cancelObsoleteMove(leader store.ReplicaInfo) {
+	for _, member := range leader.Descriptor.Replicas {
+		if member.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER && !IsActive(directory.GetNode(member.GetNode())) {
+			directory.options.Store.CancelMove(leader.Descriptor.GetShardID())
+		}
+	}
+}
+
+// hasLearnedRemoval reports whether node is removed, and made its latest report after it learned that.
+func (service *service) hasLearnedRemoval(node identity.NodeID) bool {
+	record := service.catalog.records.get(getRecordKey(&directorypb.Record{Node: service.catalog.getNode(node)}))
+	return IsRemoved(record.Node) && service.nodes[node].recordSequence >= record.Sequence
+}
+
+// logNodeState logs the node's state if it differs from the last one, which is initially ACTIVE.
+func (directory *Directory) logNodeState() {
+	state := directory.GetNode(directory.options.NodeID).GetState()
+	if state != directory.loggedState && state != pb.NodeState_NODE_STATE_ACTIVE {
+		directory.options.Logger.Warn("this node is not active, and receives no replicas", "state", state.String())
+	}
+	directory.loggedState = state
+}

@@ -1,0 +1,64 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// A node reports over a connection that it may have opened itself, so its reports do not prove that
+// peers can reach it. The service therefore connects to each advertised address until that succeeds once.
+
+// AddressChecker connects to address, and calls done on the loop, with nil if node answers there.
+type AddressChecker func(node identity.NodeID, address string, done func(error))
+
+// addressCheck is the service's latest result for one node.
+type addressCheck struct {
+	address string
+	// failure is empty if address is reachable.
+	failure   string
+	isRunning bool
+}
+
+// SetAddressChecker enables the checks, before the loop runs.
+func (directory *Directory) SetAddressChecker(checker AddressChecker) {
+	directory.addressChecker = checker
+}
+
+func (service *service) checkAddress(node identity.NodeID, address string) {
+	check, checker := &service.nodes[node].addressCheck, service.directory.addressChecker
+	if checker == nil || check.isRunning || check.address == address && check.failure == "" {
+		return
+	}
+	check.isRunning = true
+	checker(node, address, func(err error) {
+		if *check = (addressCheck{address: address}); err != nil {
+			check.failure = fmt.Sprintf("node %d cannot reach node %d at its --advertise address %s: %v", service.options.NodeID, node, address, err)
+		}
+	})
+}
+
+// CheckReadiness reports why, according to the directory, clients should not use this node.
+func (directory *Directory) CheckReadiness() error {
+	switch reporter, node := directory.reporter, directory.options.NodeID; {
+	case IsRemoved(directory.GetNode(node)):
+		return fmt.Errorf("node %d is decommissioned; it can join again with an empty data directory", node)
+	case reporter.addressFailure != "":
+		return errors.New(reporter.addressFailure)
+	case reporter.isAddressUnchecked:
+		return errors.New("the directory is checking the node's --advertise address")
+	}
+	return nil
+}
+
+// observeAddressCheck takes the service's result. A node with replicas does not wait for one.
+func (reporter *reporter) observeAddressCheck(failure string, isRunning bool) {
+	if failure != "" && reporter.addressFailure == "" {
+		reporter.options.Logger.Error("this node is not ready, and receives no replicas", "error", failure)
+	}
+	wasUnchecked := reporter.isAddressUnchecked || !reporter.isSynced
+	reporter.addressFailure = failure
+	reporter.isAddressUnchecked = wasUnchecked && isRunning && failure == "" && !reporter.options.Store.HasReplicas()
+	reporter.isRequested = reporter.isRequested || reporter.isAddressUnchecked
+}
