@@ -26,6 +26,7 @@ nobody has started.
 - Splitting alone does not isolate a hold. The held shard keeps the shared table, with its neighbor's purged rows, so it now
   rewrites such tables. Its checkpoint can also hold a pending write for other shards' keys, which counts for all keys.
 - With the restored-disk bug put back, 2,000 seeds did not find it: they seldom restore a disk after an erasure and then stop
-  its node for longer than the report timeout. Seeds that wait for an erasure now end with that sequence.
+  its node for longer than the report timeout. Seeds that wait for an erasure now end with that sequence; one of the
+  first 600 (seed 234) then finds it.
 
 With accepted snapshots left out of a node's watermark, seed 1 fails.

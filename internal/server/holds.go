@@ -24,7 +24,7 @@ func callDirectory[T any](ctx context.Context, server *Server, start func(done f
 	result, err := callOnLoop(ctx, server, start)
 	if status.Code(err) == codes.DeadlineExceeded {
 		// A status, not a *pb.Error, which would assert that the call had no effect.
-		err = status.Error(codes.Unavailable, "the directory shard, which stores receipts and holds, did not answer in time; see 'tidemark status'")
+		err = status.Error(codes.Unavailable, "the directory shard, which stores receipts and holds, does not answer; see 'tidemark status'")
 	}
 	return result, err
 }

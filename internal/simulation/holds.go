@@ -131,7 +131,8 @@ func (cluster *cluster) checkHolds() {
 				}
 				cluster.counts["checked: held replicas"]++
 				if info.GCThreshold > hlc.Timestamp(call.hold.Timestamp) {
-					cluster.reportFailure("shard %d on node %d has GC threshold %d, above the hold %v", info.Descriptor.Id, machine.id, info.GCThreshold, call.hold)
+					cluster.reportFailure("shard %d on node %d has GC threshold %d, above the hold %v",
+						info.Descriptor.Id, machine.id, info.GCThreshold, call.hold)
 				}
 			}
 		}

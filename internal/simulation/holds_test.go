@@ -32,7 +32,8 @@ func callPurges[Result any](scenario *scenario, gateway *machine, start func(*pu
 // holdLatestWrite holds every key at the last acknowledged write.
 func (scenario *scenario) holdLatestWrite(duration time.Duration) hlc.Timestamp {
 	request := &pb.CreateHoldRequest{
-		Name: "export", Span: pb.NewSpan(keyspan.Span{}), Timestamp: scenario.history.highestTimestamp, DurationSeconds: uint32(duration.Seconds()),
+		Name: "export", Span: pb.NewSpan(keyspan.Span{}), Timestamp: scenario.history.highestTimestamp,
+		DurationSeconds: uint32(duration.Seconds()),
 	}
 	require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.sendHold(request, done) }))
 	return hlc.Timestamp(request.Timestamp)
@@ -188,7 +189,9 @@ func TestHoldOfAFailedCallerIsCompleted(t *testing.T) {
 func TestHoldOfAReaderMakesNoPurgeLate(t *testing.T) {
 	runScenario(t, configureHolds, func(scenario *scenario) {
 		scenario.putKey(1, 1)
-		request := &pb.CreateHoldRequest{Name: "export", Span: pb.NewSpan(keyspan.FromKey(makeKey(1))), Timestamp: scenario.history.highestTimestamp}
+		request := &pb.CreateHoldRequest{
+			Name: "export", Span: pb.NewSpan(keyspan.FromKey(makeKey(1))), Timestamp: scenario.history.highestTimestamp,
+		}
 		renewHold := func() pb.ErrorCode {
 			_, failure := callPurges(scenario, scenario.machines[0], func(service *purge.Service, done func(*pb.Hold, *pb.Error)) {
 				service.CreateHold(request, purge.HoldOwner{Principal: "app", IsReader: true}, done)
