@@ -35,6 +35,7 @@ Each bug was put back alone. The first adds the receipt at `Decide`; the second 
 | A random fault on a participant's leader at the decision | 3 of about 1,400 | 0 of about 1,400 |
 | Mostly a pause of that leader | 20 of 500 | 0 of 500 |
 | The checker orders calls after reads | 14 of 300, first at seed 2 | 14 of 300, first at seed 4 |
+| Default cutoffs also cover the clock, so both bugs need skew | 4 of 300, first at seed 21 | 3 of 300, first at seed 18 |
 
 The wrong guess was that the second bug needed more faults. The checker applied all writes before any read, so what a read
 had revealed never constrained a later write.

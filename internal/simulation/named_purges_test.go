@@ -279,6 +279,10 @@ func TestPurgeRemovesThePutOfAnAcknowledgedNamedBatch(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		home, participant, write := scenario.machines[1], scenario.machines[2], scenario.makePurge("job", 1)
 		write.Id, write.Mutations = nil, []*pb.Mutation{{Key: makeKey(9)}}
+		// The commit is ahead of the clocks, which a default cutoff covers in any case.
+		write.Cutoff = scenario.servePut(gateway, 1)
+		scenario.advanceShard(makeKey(1), hlc.FromTime(scenario.world.GetWallTime().Add(time.Minute)))
+		scenario.runFor(time.Second)
 		gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
 		require.True(scenario.t, scenario.runUntil(func() bool { return home.node.Coordinator.GetStats().CommitCount > 0 }, time.Second))
 		participant.powerOff(forever)
