@@ -186,15 +186,16 @@ func (cluster *cluster) damageFinalDisks() {
 	if cluster.random.IntN(4) != 0 {
 		scores := map[identity.NodeID]int{}
 		for _, held := range cluster.replication.copies {
-			scores[held.node] += int(held.state.Applied.Descriptor.Generation*1000 + held.state.Applied.AppliedIndex)
+			scores[held.node] += int(held.state.Applied.Descriptor.Generation*1000 + held.state.Applied.AppliedIndex + 100*countIf(held.state.IsLeader))
 		}
 		slices.SortStableFunc(candidates, func(left, right *machine) int { return scores[right.id] - scores[left.id] })
 	}
+	lossProbability := drawElement(cluster.random, 0.3, 1)
 	for _, target := range candidates[:min(maxDamagedCount-len(cluster.damaged), len(candidates))] {
 		cluster.damaged[target.id] = true
 		cluster.counts["disks damaged as the faults end"]++
 		target.stopRandomly(time.Millisecond)
-		if target.backup == nil || cluster.random.IntN(2) == 0 {
+		if target.backup == nil || cluster.random.Float64() < lossProbability {
 			target.replaceDisk()
 		} else {
 			cluster.printEvent("node %d returns to an old copy of its disk", target.id)

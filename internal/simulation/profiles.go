@@ -94,7 +94,8 @@ func configureFinalDamage(drawn *parameters, random *rand.Rand) {
 	drawn.addFaults(drawElement(random, FaultDelayedMessages, FaultLossyNetwork), drawElement(random, FaultKill, FaultClusterOutage))
 	drawn.damagesFinalDisks = true
 	if random.IntN(2) == 0 { // Restarted replicas miss a move, and then lose their leader.
-		drawn.faults = []Fault{FaultLaggingReplicas, FaultDroppedMessages, FaultDelayedMessages, FaultKill, FaultPowerLoss}
+		drawn.faults = drawSubset(random, []Fault{FaultLaggingReplicas, FaultDroppedMessages, FaultDelayedMessages, FaultKill, FaultPowerLoss})
+		drawn.warmUpDuration = time.Second
 		drawn.machineCount, drawn.actions, drawn.loggedChangeFaultProbability = drawElement(random, 6, 7), []action{actionMove}, 0.2
 	}
 }
