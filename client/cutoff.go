@@ -37,7 +37,9 @@ type cutoffRequest struct {
 func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, done func(Timestamp, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	cutoff := &cutoffRequest{client: client, startTime: client.getTime(), cancel: cancel, done: done}
-	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans, CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout)}}
+	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{
+		Spans: spans, CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout),
+	}}
 	var first keyspan.Span
 	if len(spans) > 0 {
 		first.Start = spans[0].Start

@@ -15,6 +15,8 @@ import (
 const (
 	maxLateWriteWindowMs = 10
 	purgeRaceSkew        = 200 * time.Millisecond
+	// largePurgeRaceSkew exceeds --max-clock-offset.
+	largePurgeRaceSkew = 2 * time.Second
 )
 
 func init() {
@@ -109,19 +111,21 @@ func runPurgeRace(harness *Harness) {
 	config.Load.RecordsLateWrites = true
 	harness.StartCluster(config)
 	duration := selectSize(harness, 8*time.Second, 500*time.Millisecond)
+	// The worst case: most writes get their timestamps from the one clock that is behind.
+	skewClocks := func(offset time.Duration) {
+		for _, node := range harness.ListOtherNodes(harness.FindHottestLeader()) {
+			harness.SetClockOffset(node, offset)
+		}
+		harness.Sleep(duration)
+	}
 	conditions := []struct {
 		name         string
 		injectFaults func()
 	}{
 		{"steady", func() { harness.Sleep(duration) }},
-		{"clock_skew", func() {
-			// The worst case: most writes get their timestamps from the one clock that is behind.
-			for _, node := range harness.ListOtherNodes(harness.FindHottestLeader()) {
-				harness.SetClockOffset(node, purgeRaceSkew)
-			}
-			harness.Sleep(duration)
-		}},
+		{"clock_skew", func() { skewClocks(purgeRaceSkew) }},
 		{"leader_kills", func() { harness.killHottestLeaders(selectSize(harness, 4, 1)) }},
+		{"large_clock_skew", func() { skewClocks(largePurgeRaceSkew) }},
 	}
 	for _, condition := range conditions {
 		for _, target := range purgeTargets {

@@ -201,7 +201,8 @@ func (checker *Checker) applyRule(deletion *rangeDelete, key string, entry *vers
 			key, entry.sentTime, entry.timestamp, write.Cutoff, deletion.acknowledgedTime)
 	}
 	if write.HasDefaultCutoff && write.CutoffTime != 0 && write.CutoffTime < entry.sentTime {
-		checker.reportViolation(KindLateCutoff, "key %q: a write sent at %v has timestamp %d, within cutoff %d, requested at %v and due at %v",
+		checker.reportViolation(KindLateCutoff,
+			"key %q: a write sent at %v has timestamp %d, within cutoff %d, requested at %v and due at %v",
 			key, entry.sentTime, entry.timestamp, write.Cutoff, write.StartTime, write.CutoffTime)
 	}
 	if !entry.isDelete && entry.hiddenTimestamp == infiniteTimestamp {

@@ -75,7 +75,9 @@ func (call *cutoffCall) pollShards(floor hlc.Timestamp, done func(highest hlc.Ti
 		call.polls = append(call.polls, poll)
 		poll.start()
 	}
-	call.job.visitShards(call.spans, listAllKeys(), visit, func(highest hlc.Timestamp, _ *pb.Error) { done(max(highest, hlc.MinValidTimestamp)) })
+	call.job.visitShards(call.spans, listAllKeys(), visit, func(highest hlc.Timestamp, _ *pb.Error) {
+		done(max(highest, hlc.MinValidTimestamp))
+	})
 }
 
 // cancelPolls ends the call, and returns what it was waiting for.

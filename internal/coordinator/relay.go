@@ -34,7 +34,8 @@ func (coordinator *Coordinator) checkReachable(node identity.NodeID) bool {
 	state := coordinator.suspects[node]
 	if state != nil && !state.isProbing {
 		state.isProbing = true
-		probeMethod.Call(coordinator.options.Endpoint, node, &coordinatorpb.Probe{}, watchedTimeout/2, func(_ *coordinatorpb.Probe, err error) {
+		endpoint := coordinator.options.Endpoint
+		probeMethod.Call(endpoint, node, &coordinatorpb.Probe{}, watchedTimeout/2, func(_ *coordinatorpb.Probe, err error) {
 			if state.isProbing = false; err == nil {
 				delete(coordinator.suspects, node)
 			}

@@ -148,7 +148,8 @@ func (replica *Replica) finishEntry() []byte {
 	host.stats.ProposedCommands += uint64(count)
 	if count > 0 {
 		leadership.proposed = append(leadership.proposed, proposedEntry{
-			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(), proposalTime: host.Loop.GetMonotonicTime(),
+			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(),
+			proposalTime: host.Loop.GetMonotonicTime(),
 		})
 		leadership.batched = make([]proposal, 0, count)
 	}

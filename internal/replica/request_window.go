@@ -18,7 +18,8 @@ func (replica *Replica) checkRequestTimestamp(timestamp hlc.Timestamp) *pb.Error
 	switch oldest, newest := replica.getRequestWindow(); {
 	case timestamp < oldest:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
-			"id.timestamp %d is over %s behind the cluster's clock; an earlier attempt may have been applied", timestamp, shard.RequestLifetime)
+			"id.timestamp %d is over %s behind the cluster's clock; an earlier attempt may have been applied",
+			timestamp, shard.RequestLifetime)
 	case timestamp > newest:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"id.timestamp is %d, above the limit of %d, which is %s ahead of the cluster's clock", timestamp, newest, shard.RequestLifetime)

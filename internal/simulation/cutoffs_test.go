@@ -108,7 +108,8 @@ func TestCutoffTimesOutWhileOneOfItsShardsLacksAMajority(t *testing.T) {
 		scenario.runFor(5 * time.Millisecond)
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, scenario.requestCutoffDuringPuts(gateway).GetCode())
 		purge := &pb.WriteRequest{RangeDeletes: listAllSpans()}
-		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, scenario.sendOnce(gateway, &pb.Request{Write: purge}).Error.GetCode())
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
+			scenario.sendOnce(gateway, &pb.Request{Write: purge}).Error.GetCode())
 
 		scenario.client = scenario.newClient(true, 4*time.Minute)
 		purge.Purge = &pb.PurgeOptions{CutoffTimeoutNanoseconds: uint64(30 * time.Second)}
@@ -200,7 +201,8 @@ func TestServerKeepsItsCutoffAfterAnAbort(t *testing.T) {
 		write.RangeDeletes, write.Purge = listAllSpans(), &pb.PurgeOptions{AllowLarge: true}
 		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
 			scenario.newClient(false, time.Minute).runWrite(write, cutoffFromServer, done)
-			require.True(scenario.t, scenario.runUntil(func() bool { return home.node.Coordinator.GetStats().AbortCount > 0 }, 10*time.Second))
+			hasAborted := func() bool { return home.node.Coordinator.GetStats().AbortCount > 0 }
+			require.True(scenario.t, scenario.runUntil(hasAborted, 10*time.Second))
 			scenario.world.SetFilter(nil)
 		}))
 	})

@@ -1,3 +1,4 @@
+// Package storepb holds the messages that stores exchange and keep.
 package storepb
 
 import (
