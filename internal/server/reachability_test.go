@@ -49,9 +49,10 @@ func TestUnreachableOrDecommissionedNodeIsNotReady(t *testing.T) {
 	fleet := pb.NewFleetClient(dialNode(t, cluster.Nodes[0]))
 	_, err = fleet.MoveReplica(t.Context(), &pb.MoveReplicaRequest{ShardId: 2, FromNodeId: 1, ToNodeId: 6})
 	require.ErrorContains(t, err, cause)
-	listed, err := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
-	require.NoError(t, err)
-	require.False(t, listed.Nodes[5].IsReachable)
+	require.Eventually(t, func() bool { // The list comes from a node's copy of the records.
+		listed, err := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
+		return err == nil && len(listed.Nodes) == 6 && !listed.Nodes[5].IsReachable
+	}, time.Minute, 20*time.Millisecond)
 
 	require.NoError(t, added[0].Kill())
 	extraArguments = nil
