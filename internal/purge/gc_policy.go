@@ -20,6 +20,7 @@ import (
 const (
 	policySettingName  = "gc_policy"
 	policyTickInterval = 250 * time.Millisecond
+	firstPolicyTimeout = 10 * time.Second
 )
 
 // Retention says how long overwritten and deleted versions stay readable, and may stay on disk.
@@ -82,7 +83,19 @@ func (service *Service) observePolicy(value []byte) {
 // updatePolicy atomically changes the policy, whose next version is already set. change must be
 // idempotent. On success service.policy includes the change.
 func (service *Service) updatePolicy(change func(*shardpb.GCPolicy) *pb.Error, done func(*pb.Error)) {
-	options := &service.options
+	service.attemptPolicyUpdate(change, service.options.Loop.GetMonotonicTime()+firstPolicyTimeout, done)
+}
+
+// attemptPolicyUpdate repeats itself until deadline while the first policy waits for the nodes' reports.
+func (service *Service) attemptPolicyUpdate(change func(*shardpb.GCPolicy) *pb.Error, deadline time.Duration, done func(*pb.Error)) {
+	options, isTooEarly := &service.options, false
+	finish := func(failure *pb.Error) {
+		if isTooEarly && options.Loop.GetMonotonicTime() < deadline {
+			options.Loop.Schedule(policyTickInterval, func() { service.attemptPolicyUpdate(change, deadline, done) })
+		} else {
+			done(failure)
+		}
+	}
 	options.Directory.UpdateSetting(policySettingName, func(old []byte) ([]byte, *pb.Error) {
 		policy := new(shardpb.GCPolicy)
 		if err := policy.UnmarshalVT(old); err != nil {
@@ -90,7 +103,7 @@ func (service *Service) updatePolicy(change func(*shardpb.GCPolicy) *pb.Error, d
 		}
 		retention := selectRetention(getPolicyRetention(policy), options.Directory.ListNodes())
 		isFirst := policy.Version == 0
-		if isFirst && (retention == Retention{} || !options.Clock.HasReference()) {
+		if isTooEarly = isFirst && (retention == Retention{} || !options.Clock.HasReference()); isTooEarly {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cluster has no GC policy until more than half of its nodes run")
 		}
 		// The clock keeps versions increasing after a forced recovery has lost the newest one.
@@ -105,7 +118,7 @@ func (service *Service) updatePolicy(change func(*shardpb.GCPolicy) *pb.Error, d
 		}
 		slices.SortFunc(policy.Holds, func(left, right *shardpb.HoldRecord) int { return strings.Compare(left.Hold.Name, right.Hold.Name) })
 		return mustMarshal(policy), nil
-	}, done)
+	}, finish)
 }
 
 // migrateHolds converts the unexpired holds that format version 1 stored in the purge settings.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -32,7 +33,8 @@ func (call *holdCall) isInForce(now time.Duration) bool {
 	return call.hold != nil && (call.endTime == 0 || now < call.endTime)
 }
 
-// callAnyNode starts a call on a random running node, and returns its process. It fails if no node runs.
+// callAnyNode starts a call on a random running node, and returns its process. It calls fail if no node
+// runs, and when that process is killed, even after the call has ended.
 func (cluster *cluster) callAnyNode(start func(*node.Node), fail func(*pb.Error)) *simenv.Process {
 	running := cluster.listRunning()
 	if len(running) == 0 {
@@ -41,6 +43,7 @@ func (cluster *cluster) callAnyNode(start func(*node.Node), fail func(*pb.Error)
 	}
 	gateway := drawElement(cluster.random, running...)
 	target := gateway.node
+	gateway.onStop = append(gateway.onStop, func() { fail(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node has stopped")) })
 	gateway.process.Post(func() { start(target) })
 	return gateway.process
 }
@@ -56,6 +59,9 @@ func (cluster *cluster) sendHold(request *pb.CreateHoldRequest, done func(*pb.Er
 	}
 	cluster.observed.holds = append(cluster.observed.holds, call)
 	finish := func(hold *pb.Hold, failure *pb.Error) {
+		if call.isDone {
+			return
+		}
 		cluster.printEvent("hold %v: %v, %v", request, hold, failure)
 		cluster.countOutcome("hold", failure)
 		call.isDone, call.hold = true, hold
@@ -71,9 +77,11 @@ func (cluster *cluster) releaseHold(name string, done func(*pb.Error)) {
 			call.endTime = 1
 		}
 	}
+	var once sync.Once
+	finish := func(failure *pb.Error) { once.Do(func() { done(failure) }) }
 	cluster.callAnyNode(func(gateway *node.Node) {
-		gateway.Purges.ReleaseHold(name, func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
-	}, done)
+		gateway.Purges.ReleaseHold(name, func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { finish(failure) })
+	}, finish)
 }
 
 // scheduleHolds creates up to two holds during the faults, and releases some of them.

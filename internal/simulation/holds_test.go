@@ -223,3 +223,13 @@ func TestHistoryFollowsTheMajorityOfNodes(t *testing.T) {
 		}
 	})
 }
+
+func TestHoldWaitsForTheFirstPolicyOfANewCluster(t *testing.T) {
+	for seed := range uint64(10) {
+		cluster := newCluster(Options{Seed: seed, Faults: []Fault{}})
+		cluster.startMachines()
+		require.True(t, cluster.runUntil(func() bool { return len(cluster.listRunning()) > 0 }, time.Second))
+		created := &scenario{cluster: cluster, t: t}
+		require.Nil(t, created.waitForCall(func(done func(*pb.Error)) { cluster.createHold("case", keyspan.Span{}, 0, done) }))
+	}
+}
