@@ -3,6 +3,7 @@ package tuple
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -57,8 +58,15 @@ func DescribeSpan(start, end []byte) (text string, hasTuple bool) {
 	return "[" + startText + ", " + endText + ")", isStartTuple || isEndTuple
 }
 
-// describeBound is DescribeKey for a key that may end within an element, as shard boundaries do: (12)+"\x02gen".
+// describeBound is DescribeKey for a key that may end within an element, as shard boundaries do.
+// It returns (12,"gen"...) for an unterminated string, and (12)+"\x16\x01" for any other remainder.
 func describeBound(key []byte) (text string, isTuple bool) {
+	if text, isTuple := DescribeKey(key); isTuple {
+		return text, true
+	}
+	if text, isTuple := DescribeKey(append(slices.Clip(key), 0)); isTuple && strings.HasSuffix(text, `")`) {
+		return strings.TrimSuffix(text, ")") + "...)", true
+	}
 	var decodedLength int
 	for input := (decoder{remaining: key}); len(input.remaining) > 0; decodedLength = len(key) - len(input.remaining) {
 		code := input.remaining[0]
@@ -67,7 +75,7 @@ func describeBound(key []byte) (text string, isTuple bool) {
 			break
 		}
 	}
-	if text, isTuple := DescribeKey(key[:decodedLength]); isTuple && decodedLength < len(key) {
+	if text, isTuple := DescribeKey(key[:decodedLength]); isTuple {
 		return fmt.Sprintf("%s+%q", text, key[decodedLength:]), true
 	}
 	return DescribeKey(key)

@@ -1,21 +1,18 @@
 package server
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"embed"
 	"encoding/json"
-	"fmt"
 	"io/fs"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -44,6 +41,7 @@ type console struct {
 	sampleTime   time.Time
 	encodedState []byte
 	points       []chartPoint
+	overdue      overdueScan
 }
 
 // consoleState is what the page shows.
@@ -61,32 +59,36 @@ type consoleState struct {
 	Problems              []consoleProblem `json:"problems"`
 	HotShards             []consoleShard   `json:"hot_shards"`
 	Points                []chartPoint     `json:"points"`
-	Purges                []consolePurge   `json:"purges"`
+	Holds                 []consoleHold    `json:"holds"`
+	// A list of purges is nil if it could not be read.
+	RecentPurges  *consolePurgeList `json:"recent_purges"`
+	OverduePurges *consolePurgeList `json:"overdue_purges"`
 	// ErasedThrough is the cluster's erasure watermark in Unix milliseconds, or zero.
-	ErasedThrough int64  `json:"erased_through"`
-	PurgeError    string `json:"purge_error"`
+	ErasedThrough int64 `json:"erased_through"`
 }
 
 type consoleNode struct {
-	ID                 uint32  `json:"id"`
-	Address            string  `json:"address"`
-	Zone               string  `json:"zone"`
-	State              string  `json:"state"`
-	Version            string  `json:"version"`
-	ReplicaCount       uint32  `json:"replica_count"`
-	LeaderCount        uint32  `json:"leader_count"`
-	StoredBytes        uint64  `json:"stored_bytes"`
-	ResidentBytes      uint64  `json:"resident_bytes"`
-	DiskAvailableBytes uint64  `json:"disk_available_bytes"`
-	CoreCount          float64 `json:"core_count"`
+	ID                 uint32 `json:"id"`
+	Address            string `json:"address"`
+	Zone               string `json:"zone"`
+	State              string `json:"state"`
+	Version            string `json:"version"`
+	ReplicaCount       uint32 `json:"replica_count"`
+	LeaderCount        uint32 `json:"leader_count"`
+	StoredBytes        uint64 `json:"stored_bytes"`
+	ResidentBytes      uint64 `json:"resident_bytes"`
+	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
+	// CoreCount is nil until the process has been sampled twice.
+	CoreCount *float64 `json:"core_count"`
 }
 
 type consoleShard struct {
-	ID           uint64  `json:"id"`
-	Span         string  `json:"span"`
-	LeaderNodeID uint32  `json:"leader_node_id"`
-	StoredBytes  uint64  `json:"stored_bytes"`
-	RequestRate  float64 `json:"request_rate"`
+	ID           uint64 `json:"id"`
+	Span         string `json:"span"`
+	LeaderNodeID uint32 `json:"leader_node_id"`
+	// StoredBytes and RequestRate are nil if unknown.
+	StoredBytes *uint64  `json:"stored_bytes"`
+	RequestRate *float64 `json:"request_rate"`
 }
 
 // consoleProblem is a group of shards with the same problem.
@@ -113,18 +115,22 @@ func registerConsole(pages *http.ServeMux, server *Server) {
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 		fileServer.ServeHTTP(writer, request)
 	})
-	pages.Handle("GET /console/state", &console{server: server})
+	console := &console{server: server}
+	pages.HandleFunc("GET /console/purges", console.servePurgeSearch)
+	pages.HandleFunc("GET /console/state", func(writer http.ResponseWriter, request *http.Request) {
+		encodedState, err := console.getState(request.Context())
+		writeConsoleResponse(writer, encodedState, err)
+	})
 }
 
-func (console *console) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	encodedState, err := console.getState(request.Context())
+func writeConsoleResponse(writer http.ResponseWriter, encoded []byte, err error) {
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	_, _ = writer.Write(encodedState)
+	_, _ = writer.Write(encoded)
 }
 
 func (console *console) getState(ctx context.Context) ([]byte, error) {
@@ -152,14 +158,9 @@ func (console *console) getState(ctx context.Context) ([]byte, error) {
 		return point.UnixMilliseconds < now.Add(-consoleHistory).UnixMilli()
 	})
 	state.Points = console.points
-	if state.Purges, err = console.server.listConsolePurges(ctx); err != nil {
-		state.PurgeError = err.Error()
-	}
-	erasedThrough, err := readOnLoop(ctx, console.server, console.server.node.Directory.GetErasedThrough)
-	if err != nil {
+	if err := console.addPurges(ctx, state); err != nil {
 		return nil, err
 	}
-	state.ErasedThrough = erasedThrough.ToTime().UnixMilli()
 	console.previous, console.sampleTime = cluster, now
 	console.encodedState, err = json.Marshal(state)
 	return console.encodedState, err
@@ -183,8 +184,8 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 		row := consoleNode{ID: node.NodeId, Address: node.Address, Zone: node.Zone, State: node.DescribeState(), Version: node.Version,
 			ReplicaCount: node.ReplicaCount, LeaderCount: node.LeaderCount, StoredBytes: node.StoredBytes,
 			ResidentBytes: node.ResidentBytes, DiskAvailableBytes: node.DiskAvailableBytes}
-		if earlier := previousNodes[node.BootId]; earlier != nil {
-			row.CoreCount = float64(node.CpuNanoseconds-earlier.CpuNanoseconds) / float64(elapsed)
+		if earlier := previousNodes[node.BootId]; earlier != nil && earlier.Error == "" && node.Error == "" {
+			row.CoreCount = new(float64(node.CpuNanoseconds-earlier.CpuNanoseconds) / float64(elapsed))
 			for name, value := range node.Counters {
 				increases[name] += value - earlier.Counters[name]
 			}
@@ -194,7 +195,8 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 	groups := cluster.GroupProblemShards()
 	for _, shards := range groups[:min(len(groups), consoleRowCount)] {
 		first := shards[0]
-		state.Problems = append(state.Problems, consoleProblem{len(shards), describeSpan(first.Route.Shard.GetKeySpan()), first.IsAvailable, first.Explanation})
+		state.Problems = append(state.Problems,
+			consoleProblem{len(shards), describeSpan(first.Route.Shard.GetKeySpan()), first.IsAvailable, first.Explanation})
 	}
 	state.HotShards = listHotShards(cluster, previous, elapsed)
 	writeCount, writeP99 := summarizeLatency(increases, operationWrite, operationRangeDelete)
@@ -203,22 +205,58 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 		WriteP99Seconds: writeP99, ReadP99Seconds: readP99}
 }
 
-func listHotShards(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (hot []consoleShard) {
-	previousCounts := map[uint64]uint64{}
-	for _, shard := range previous.GetShards() {
-		previousCounts[shard.Route.Shard.Id] = shard.RequestCount
+// shardSample is the sum of the request counts of a shard's replicas.
+type shardSample struct {
+	requestCount uint64
+	// bootIDs has the process of each replica that contributed, by replica ID. Only samples with the same ones can be subtracted.
+	bootIDs map[uint64]uint64
+}
+
+func sampleShards(cluster *pb.ClusterStatus) map[uint64]shardSample {
+	bootIDs, samples := map[uint32]uint64{}, map[uint64]shardSample{}
+	for _, node := range cluster.GetNodes() {
+		if node.Error == "" {
+			bootIDs[node.NodeId] = node.BootId
+		}
 	}
-	for _, shard := range cluster.Shards {
+	for _, shard := range cluster.GetShards() {
+		sample := shardSample{shard.RequestCount, map[uint64]uint64{}}
+		for _, replica := range shard.Route.Shard.Replicas {
+			nodeID := uint32(replica.GetNode())
+			if bootID, answers := bootIDs[nodeID]; answers && !slices.Contains(shard.MissingNodeIds, nodeID) {
+				sample.bootIDs[replica.Id] = bootID
+			}
+		}
+		if len(sample.bootIDs) > 0 {
+			samples[shard.Route.Shard.Id] = sample
+		}
+	}
+	return samples
+}
+
+func listHotShards(cluster, previous *pb.ClusterStatus, elapsed time.Duration) (hot []consoleShard) {
+	samples, previousSamples := sampleShards(cluster), sampleShards(previous)
+	rates := map[uint64]float64{}
+	for id, sample := range samples {
+		if earlier := previousSamples[id]; maps.Equal(earlier.bootIDs, sample.bootIDs) && earlier.requestCount <= sample.requestCount {
+			rates[id] = float64(sample.requestCount-earlier.requestCount) / elapsed.Seconds()
+		}
+	}
+	shards := slices.SortedStableFunc(slices.Values(cluster.Shards), func(left, right *pb.ShardStatus) int {
+		return cmp.Compare(rates[right.Route.Shard.Id], rates[left.Route.Shard.Id])
+	})
+	for _, shard := range shards[:min(len(shards), consoleRowCount)] {
 		descriptor := shard.Route.Shard
-		row := consoleShard{ID: descriptor.Id, Span: describeSpan(descriptor.GetKeySpan()), LeaderNodeID: shard.Route.LeaderNodeId,
-			StoredBytes: shard.StoredBytes}
-		if earlier, found := previousCounts[descriptor.Id]; found && earlier <= shard.RequestCount {
-			row.RequestRate = float64(shard.RequestCount-earlier) / elapsed.Seconds()
+		row := consoleShard{ID: descriptor.Id, Span: describeSpan(descriptor.GetKeySpan()), LeaderNodeID: shard.Route.LeaderNodeId}
+		if _, isKnown := samples[descriptor.Id]; isKnown {
+			row.StoredBytes = &shard.StoredBytes
+		}
+		if rate, isKnown := rates[descriptor.Id]; isKnown {
+			row.RequestRate = &rate
 		}
 		hot = append(hot, row)
 	}
-	slices.SortStableFunc(hot, func(left, right consoleShard) int { return cmp.Compare(right.RequestRate, left.RequestRate) })
-	return hot[:min(len(hot), consoleRowCount)]
+	return hot
 }
 
 // summarizeLatency returns the number of requests, and their 99th percentile by linear
@@ -245,28 +283,17 @@ func summarizeLatency(increases map[string]float64, operations ...operation) (re
 }
 
 func describeSpan(span keyspan.Span) string {
-	if _, tupleEnd := tuple.GetSpan(span.Start); len(span.Start) > 0 && bytes.Equal(span.End, tupleEnd) {
-		return "tuple " + describeKey(span.Start)
-	} else if len(span.Start) > 0 && span.Equal(keyspan.FromPrefix(span.Start)) {
-		return "prefix " + describeKey(span.Start)
+	text, hasTuple := tuple.DescribeSpan(span.Start, span.End)
+	if !hasTuple && len(span.Start) > 0 && span.Equal(keyspan.FromPrefix(span.Start)) {
+		return "prefix " + strconv.Quote(string(span.Start))
 	}
-	return cmp.Or(describeKey(span.Start), "first key") + " → " + cmp.Or(describeKey(span.End), "last key")
+	return text
 }
 
-// describeKey quotes the start of a key. A key that is not printable text is shown as a tuple if it is one.
-func describeKey(key []byte) string {
-	if len(key) == 0 {
-		return ""
-	}
-	text := strconv.Quote(string(key))
-	if !utf8.Valid(key) || strings.ContainsFunc(string(key), unicode.IsControl) {
-		if elements, err := tuple.Unpack(key); err == nil {
-			text = "(" + elements.String() + ")"
-		}
-	}
-	const maxCharacterCount = 80
-	if utf8.RuneCountInString(text) > maxCharacterCount {
-		return fmt.Sprintf("%.*s…", maxCharacterCount, text)
+// escapeLabel quotes text if it has characters that are not printable, or could pass for the result of that.
+func escapeLabel(text string) string {
+	if strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, func(character rune) bool { return !strconv.IsPrint(character) }) {
+		return strconv.Quote(text)
 	}
 	return text
 }

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,14 +12,20 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
-// consolePurgeTimeout keeps the page current while the directory, which holds the receipts, is down.
-const consolePurgeTimeout = time.Second
+const (
+	// consolePurgeTimeout keeps the page current while the directory, which holds the receipts, is down.
+	consolePurgeTimeout = time.Second
+	// overduePageLength bounds the receipts that one refresh reads to find overdue purges.
+	overduePageLength = 1000
+)
 
 type consolePurge struct {
 	ID                     string `json:"id"`
 	Name                   string `json:"name"`
 	Spans                  string `json:"spans"`
 	CommitUnixMilliseconds int64  `json:"commit_time"`
+	CutoffUnixMilliseconds int64  `json:"cutoff_time"`
+	Cutoff                 uint64 `json:"cutoff,string"`
 	IsErased               bool   `json:"is_erased"`
 	// DeadlineFraction is the part of the time from the commit to the erasure deadline that has passed.
 	DeadlineFraction float64 `json:"deadline_fraction"`
@@ -26,14 +34,92 @@ type consolePurge struct {
 	DelayDetails string `json:"delay_details"`
 }
 
-func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurge, err error) {
+type consolePurgeList struct {
+	Rows    []consolePurge `json:"rows"`
+	HasMore bool           `json:"has_more"`
+}
+
+type consoleHold struct {
+	Name                  string `json:"name"`
+	Span                  string `json:"span"`
+	Principal             string `json:"principal"`
+	StartUnixMilliseconds int64  `json:"start_time"`
+	// ExpirationUnixMilliseconds is zero for a hold that lasts until it is released.
+	ExpirationUnixMilliseconds int64 `json:"expiration_time"`
+	IsPending                  bool  `json:"is_pending"`
+}
+
+func toUnixMilliseconds(timestamp uint64) int64 { return int64(timestamp / uint64(time.Millisecond)) }
+
+// addPurges completes state with the holds, and with the purges if the directory answers in time.
+func (console *console) addPurges(ctx context.Context, state *consoleState) error {
+	server := console.server
+	erasedThrough, err := readOnLoop(ctx, server, server.node.Directory.GetErasedThrough)
+	if err != nil {
+		return err
+	}
+	if erasedThrough > hlc.MinValidTimestamp {
+		state.ErasedThrough = toUnixMilliseconds(uint64(erasedThrough))
+	}
+	state.Holds, err = readOnLoop(ctx, server, func() (rows []consoleHold) {
+		for _, hold := range server.node.Purges.ListHolds() {
+			rows = append(rows, consoleHold{escapeLabel(hold.Name), describeSpan(hold.Span.GetKeySpan()), escapeLabel(hold.Principal),
+				toUnixMilliseconds(hold.Timestamp), toUnixMilliseconds(hold.ExpirationTimestamp), hold.IsPending})
+		}
+		return rows
+	})
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, consolePurgeTimeout)
 	defer cancel()
-	purges, err := server.listRecentPurges(ctx, consoleRowCount)
-	if err != nil {
-		return nil, err
+	if recent, err := server.listRecentPurges(ctx, consoleRowCount); err == nil {
+		state.RecentPurges = describePurges(recent, consoleRowCount)
 	}
-	for _, purge := range purges {
+	if console.overdue.readPage(ctx, server, erasedThrough) == nil {
+		state.OverduePurges = describePurges(console.overdue.purges, consoleRowCount)
+	}
+	return nil
+}
+
+// overdueScan cycles through the receipts that may not be erased. They can be many, so each refresh reads one page.
+type overdueScan struct {
+	// pageToken is empty at the start of a cycle.
+	pageToken string
+	// purges are the overdue ones found so far, oldest first, except that those which a hold delays come last.
+	purges []*pb.Purge
+}
+
+func (scan *overdueScan) readPage(ctx context.Context, server *Server, erasedThrough hlc.Timestamp) error {
+	progress, err := callOnLoop(ctx, server, server.node.Purges.GetProgress)
+	if err != nil {
+		return err
+	}
+	page, err := server.newPurgeCatalog().List(ctx, &pb.ListPurgesRequest{CommittedAfter: uint64(erasedThrough), Limit: overduePageLength,
+		PageToken: scan.pageToken})
+	if err != nil {
+		return err
+	}
+	purges := slices.DeleteFunc(slices.Concat(scan.purges, page.Purges), func(purge *pb.Purge) bool {
+		purge.Delays = nil
+		progress.DescribeErasure(purge)
+		return purge.State == pb.PurgeState_PURGE_STATE_ERASED || purge.ErasureDeadline > uint64(progress.Now)
+	})
+	getRank := func(purge *pb.Purge) float64 {
+		return convertBool(slices.ContainsFunc(purge.Delays, func(delay *pb.ErasureDelay) bool { return delay.HoldName != "" }))
+	}
+	slices.SortFunc(purges, func(left, right *pb.Purge) int {
+		return cmp.Or(cmp.Compare(getRank(left), getRank(right)), cmp.Compare(left.Id, right.Id))
+	})
+	purges = slices.CompactFunc(purges, func(left, right *pb.Purge) bool { return left.Id == right.Id })
+	scan.pageToken, scan.purges = page.NextPageToken, slices.Clone(purges[:min(len(purges), consoleRowCount+1)])
+	return nil
+}
+
+// describePurges describes the first limit of purges.
+func describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
+	list := &consolePurgeList{HasMore: len(purges) > limit}
+	for _, purge := range purges[:min(len(purges), limit)] {
 		const maxSpanCount = 3
 		var spans, delays, details []string
 		for _, span := range purge.Spans[:min(len(purge.Spans), maxSpanCount)] {
@@ -43,15 +129,16 @@ func (server *Server) listConsolePurges(ctx context.Context) (rows []consolePurg
 			spans = append(spans, fmt.Sprintf("and %d more", len(purge.Spans)-maxSpanCount))
 		}
 		for _, delay := range purge.Delays {
-			delays, details = append(delays, summarizeDelay(delay)), append(details, delay.Message)
+			delays, details = append(delays, summarizeDelay(delay)), append(details, escapeLabel(delay.Message))
 		}
-		commitTime := hlc.Timestamp(purge.CommitTimestamp).ToTime()
-		rows = append(rows, consolePurge{ID: purge.Id, Name: purge.Name, Spans: strings.Join(spans, "\n"),
-			CommitUnixMilliseconds: commitTime.UnixMilli(), IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
-			DeadlineFraction: float64(time.Since(commitTime)) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
+		age := time.Since(hlc.Timestamp(purge.CommitTimestamp).ToTime())
+		list.Rows = append(list.Rows, consolePurge{ID: purge.Id, Name: escapeLabel(purge.Name), Spans: strings.Join(spans, "\n"),
+			CommitUnixMilliseconds: toUnixMilliseconds(purge.CommitTimestamp), CutoffUnixMilliseconds: toUnixMilliseconds(purge.Cutoff),
+			Cutoff: purge.Cutoff, IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
+			DeadlineFraction: float64(age) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
 			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
-	return rows, nil
+	return list
 }
 
 func summarizeDelay(delay *pb.ErasureDelay) string {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,7 +35,28 @@ func TestDescribeSpan(t *testing.T) {
 	start, end := tuple.GetSpan(tuple.MustPack(12, "general"))
 	require.Equal(t, `tuple (12,"general")`, describeSpan(keyspan.Span{Start: start, End: end}))
 	require.Equal(t, `prefix "acme/"`, describeSpan(keyspan.FromPrefix([]byte("acme/"))))
-	require.Equal(t, `first key → "\xfe\n"`, describeSpan(keyspan.Span{End: []byte("\xfe\n")}))
+	require.Equal(t, `["", "\xfe\n")`, describeSpan(keyspan.Span{End: []byte("\xfe\n")}))
+	prefix := strings.Repeat("k", 200)
+	require.Equal(t, `["`+prefix+`1", "`+prefix+`5")`, describeSpan(keyspan.Span{Start: []byte(prefix + "1"), End: []byte(prefix + "5")}))
+}
+
+func TestShardRateIsUnknownUnlessTheSameProcessesReportTwice(t *testing.T) {
+	newStatus := func(requestCount uint64, second *pb.NodeStatus) *pb.ClusterStatus {
+		route := &pb.Route{Shard: &pb.ShardDescriptor{Id: 7, Replicas: []*pb.ReplicaDescriptor{{Id: 1}, {Id: 2}}}}
+		return &pb.ClusterStatus{
+			Nodes: []*pb.NodeStatus{{NodeId: 1, BootId: 10}, second}, Shards: []*pb.ShardStatus{{Route: route, RequestCount: requestCount}},
+		}
+	}
+	getRate := func(earlier, later *pb.NodeStatus) *float64 {
+		return listHotShards(newStatus(300, later), newStatus(100, earlier), 2*time.Second)[0].RequestRate
+	}
+	up, restarted := &pb.NodeStatus{NodeId: 2, BootId: 20}, &pb.NodeStatus{NodeId: 2, BootId: 21}
+	down := &pb.NodeStatus{NodeId: 2, Error: "timeout"}
+	require.Equal(t, new(100.0), getRate(up, up))
+	require.Equal(t, new(100.0), getRate(down, down))
+	require.Nil(t, getRate(down, up))
+	require.Nil(t, getRate(up, down))
+	require.Nil(t, getRate(up, restarted))
 }
 
 func TestStatisticsBecomeMetricNames(t *testing.T) {

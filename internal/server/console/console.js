@@ -10,6 +10,14 @@
 const REFRESH_MILLISECONDS = 2000;
 /** Points further apart than this are not joined: nobody watched in between. */
 const MAX_GAP_MILLISECONDS = 16000;
+/** Figures are marked as old after this time without an answer. */
+const STALE_MILLISECONDS = 5000;
+const UNKNOWN = "–";
+
+/** The performance.now() of the last answer. @type {?number} */
+let answerTime = null;
+/** The pointer's position in each chart that it is over. @type {Map<string, number>} */
+const pointerOffsets = new Map();
 
 /** @param {string} selector @returns {HTMLElement} */
 const findElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
@@ -35,11 +43,12 @@ const formatNumber = (value) => value.toLocaleString("en-US", { maximumFractionD
 /** @param {number} count @param {string} noun */
 const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 /** @param {number} seconds */
-const formatLatency = (seconds) => `${(seconds * 1000).toLocaleString("en-US", { maximumSignificantDigits: 3 })} ms`;
+const formatLatency = (seconds) =>
+  `${(seconds < 1 ? seconds * 1000 : seconds).toLocaleString("en-US", { maximumSignificantDigits: 3 })} ${seconds < 1 ? "ms" : "s"}`;
 /** @param {number} milliseconds */
-const formatTime = (milliseconds) => new Date(milliseconds).toLocaleTimeString("en-GB");
+const formatTime = (milliseconds) => `${new Date(milliseconds).toISOString().slice(11, 19)} UTC`;
 /** @param {number} milliseconds */
-const formatDate = (milliseconds) => new Date(milliseconds).toLocaleString("sv-SE");
+const formatDate = (milliseconds) => `${new Date(milliseconds).toISOString().slice(0, 10)} ${formatTime(milliseconds)}`;
 
 /** @param {number} byteCount */
 function formatBytes(byteCount) {
@@ -47,12 +56,43 @@ function formatBytes(byteCount) {
   return `${formatNumber(byteCount / 1024 ** exponent)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
 }
 
-/** @param {string} section @param {?Row[]} rows @param {string} emptyText @param {Column[]} columns */
-function renderTable(section, rows, emptyText, columns) {
+/**
+ * Gives target the children of source, but keeps the nodes that are unchanged, so that selected text stays selected.
+ * @param {Element} target @param {Element} source
+ */
+function updateChildren(target, source) {
+  const getKey = (/** @type {?Element} */ element) => element?.getAttribute("data-key") ?? null;
+  const children = [...source.children];
+  const keys = new Set(children.map(getKey));
+  for (const child of [...target.children]) if (!keys.has(getKey(child))) child.remove();
+  children.forEach((child, index) => {
+    const existing = target.children.item(index);
+    if (!existing || getKey(existing) !== getKey(child)) target.insertBefore(child, existing);
+    else if (child.matches("tbody, tr")) updateChildren(existing, child);
+    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
+  });
+  for (const surplus of [...target.children].slice(children.length)) surplus.remove();
+}
+
+/** @param {string} selector @param {string} text */
+function updateText(selector, text) {
+  const element = findElement(selector);
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** @param {string} section @param {?Row[]} rows @param {string} caption @param {Column[]} columns */
+function renderTable(section, rows, caption, columns) {
   const heading = createElement("tr", "", ...columns.map(([title, , className = ""]) => createElement("th", className, title)));
-  const lines = (rows ?? []).map((row) =>
-    createElement("tr", "", ...columns.map(([, getContent, className = ""]) => createElement("td", className, getContent(row)))));
-  findElement(`#${section} table`).replaceChildren(...(lines.length ? [heading, ...lines] : [createElement("caption", "muted", emptyText)]));
+  const lines = (rows ?? []).map((row) => {
+    const line = createElement("tr", "");
+    line.dataset.key = row.id ?? row.name ?? "";
+    for (const [title, getContent, className = ""] of columns) {
+      line.appendChild(createElement("td", className, createElement("div", "", getContent(row)))).dataset.title = title;
+    }
+    return line;
+  });
+  updateChildren(findElement(`#${section} table`), createElement("table", "", createElement("caption", "muted", caption),
+    createElement("thead", "", ...(lines.length ? [heading] : [])), createElement("tbody", "", ...lines)));
 }
 
 /**
@@ -62,12 +102,19 @@ function renderTable(section, rows, emptyText, columns) {
  */
 function renderChart(section, points, series, formatValue, idleMaximum) {
   const chart = findElement(`#${section} svg`);
-  const [left, right, top, bottom] = [62, chart.clientWidth - 4, 12, chart.clientHeight - 22];
+  chart.onpointermove = chart.onpointerleave = (event) => {
+    if (event.type === "pointerleave") pointerOffsets.delete(section);
+    else pointerOffsets.set(section, event.clientX - chart.getBoundingClientRect().left);
+    renderChart(section, points, series, formatValue, idleMaximum);
+  };
   const endTime = points.at(-1)?.time ?? Date.now();
   const startTime = Math.min(points[0]?.time ?? endTime, endTime - 30000);
   const highest = Math.max(0, ...points.flatMap((point) => Object.values(series).map((getValue) => getValue(point) ?? 0))) || idleMaximum;
   const magnitude = 10 ** Math.floor(Math.log10(highest));
   const maximum = magnitude * ([1, 2, 3, 4, 6, 8].find((factor) => factor * magnitude >= highest) ?? 10);
+  const labelWidth = 7 * Math.max(formatValue(maximum).length, formatValue(maximum / 2).length);
+  const [left, right, top, bottom] = [labelWidth + 14, chart.clientWidth - 4, 12, chart.clientHeight - 22];
+  const getX = (/** @type {Point} */ point) => left + ((point.time - startTime) / (endTime - startTime)) * (right - left);
   const getY = (/** @type {number} */ value) => bottom - (value / maximum) * (bottom - top);
 
   chart.replaceChildren(
@@ -78,28 +125,34 @@ function renderChart(section, points, series, formatValue, idleMaximum) {
     createShape("text", { x: right, y: bottom + 17, "text-anchor": "end" }, formatTime(endTime)));
   const legend = findElement(`#${section} .legend`);
   legend.replaceChildren();
+  const pointerOffset = pointerOffsets.get(section);
+  const getDistance = (/** @type {Point} */ point) => Math.abs(getX(point) - (pointerOffset ?? right));
+  const selected = [...points].sort((first, second) => getDistance(first) - getDistance(second)).at(0);
   for (const [name, getValue] of Object.entries(series)) {
     let path = "";
     let previousTime = 0;
     for (const point of points) {
       const value = getValue(point);
       if (value !== null) {
-        const x = left + ((point.time - startTime) / (endTime - startTime)) * (right - left);
-        path += `${point.time - previousTime > MAX_GAP_MILLISECONDS ? "M" : "L"}${x},${getY(value)}h0`;
+        path += `${point.time - previousTime > MAX_GAP_MILLISECONDS ? "M" : "L"}${getX(point)},${getY(value)}h0`;
       }
       previousTime = value === null ? 0 : point.time;
     }
     chart.append(createShape("path", { class: name, d: path }));
-    const latest = points.length ? getValue(points[points.length - 1]) : null;
-    legend.append(createElement("span", name, `● ${name}: ${latest === null ? "–" : formatValue(latest)}`));
+    const value = selected ? getValue(selected) : null;
+    legend.append(createElement("span", name, `● ${name}: ${value === null ? UNKNOWN : formatValue(value)}`));
+  }
+  if (selected && pointerOffset !== undefined) {
+    chart.append(createShape("line", { class: "cursor", x1: getX(selected), x2: getX(selected), y1: top, y2: bottom }));
+    legend.append(createElement("span", "muted", `at ${formatTime(selected.time)}`));
   }
 }
 
 /** @param {string} className @param {string} verdict @param {string} detail */
 function renderHealth(className, verdict, detail) {
   findElement("#health").className = className;
-  findElement("#verdict").textContent = verdict;
-  findElement("#detail").textContent = detail;
+  updateText("#verdict", verdict);
+  updateText("#detail", detail);
 }
 
 /** @param {Row} state */
@@ -110,28 +163,32 @@ function renderSummary(state) {
   if (state.is_available && state.put_refusing_shard_count > 0) {
     renderHealth("bad", "Puts refused",
       `${state.put_refusing_shard_count} of ${formatCount(state.shard_count, "shard")} refuse puts; "tidemark status" says why.${directoryNote}`);
+  } else if (state.is_available && state.tolerated_failure_count === 0) {
+    renderHealth("bad", "Available, at risk", `Every shard serves, but one more node failure can stop a shard.${directoryNote}`);
   } else if (state.is_available) {
     const isDegraded = state.under_replicated_shard_count > 0 || answering.length < state.nodes.length || directoryNote;
     renderHealth(isDegraded ? "warning" : "good", isDegraded ? "Available, degraded" : "Available",
       `Every shard serves reads and writes. Tolerates ${formatCount(state.tolerated_failure_count, "more node failure")}.${directoryNote}`);
   } else {
-    renderHealth("bad", "Unavailable", `${state.unavailable_shard_count} of ${formatCount(state.shard_count, "shard")} cannot serve.${directoryNote}`);
+    renderHealth("bad", "Unavailable",
+      `${state.unavailable_shard_count} of ${formatCount(state.shard_count, "shard")} cannot serve.${directoryNote}`);
   }
-  findElement("#identity").textContent = `Cluster ${state.cluster_id}, as seen from node ${state.node_id}`;
+  updateText("#identity", `Cluster ${state.cluster_id}, as seen from node ${state.node_id}`);
   const sumField = (/** @type {string} */ field) => answering.reduce((sum, node) => sum + node[field], 0);
-  findElement("#totals").replaceChildren(...[
+  updateChildren(findElement("#totals"), createElement("dl", "", ...[
     ["Nodes that answer", `${formatNumber(answering.length)} of ${formatNumber(state.nodes.length)}`],
     ["Shards", formatNumber(state.shard_count)],
+    ["Unavailable shards", formatNumber(state.unavailable_shard_count)],
     ["Under-replicated", formatNumber(state.under_replicated_shard_count)],
     ["Stored, all replicas", formatBytes(sumField("stored_bytes"))],
-    ["CPU cores in use", sumField("core_count").toFixed(2)],
-  ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value))));
+    ["CPU cores in use", answering.some((node) => node.core_count === null) ? UNKNOWN : sumField("core_count").toFixed(2)],
+  ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)))));
 }
 
 /** @param {Row[]} nodes */
 function renderNodes(nodes) {
   /** @param {string} title @param {(node: Row) => string} format @returns {Column} */
-  const createMeasure = (title, format) => [title, (node) => (node.state === "unreachable" ? "–" : format(node)), "number"];
+  const createMeasure = (title, format) => [title, (node) => (node.state === "unreachable" ? UNKNOWN : format(node)), "number"];
   const getClass = (/** @type {Row} */ node) => (node.state === "up" ? "good" : node.state === "unreachable" ? "bad" : "warning");
   renderTable("nodes", [...nodes].sort((left, right) => Number(left.state === "up") - Number(right.state === "up")), "", [
     ["Node", (node) => node.id],
@@ -140,7 +197,7 @@ function renderNodes(nodes) {
     ["Zone", (node) => node.zone || "–", "short"],
     createMeasure("Replicas", (node) => formatNumber(node.replica_count)),
     createMeasure("Leaders", (node) => formatNumber(node.leader_count)),
-    createMeasure("Cores", (node) => node.core_count.toFixed(2)),
+    createMeasure("Cores", (node) => node.core_count?.toFixed(2) ?? UNKNOWN),
     createMeasure("Memory", (node) => formatBytes(node.resident_bytes)),
     createMeasure("Data", (node) => formatBytes(node.stored_bytes)),
     createMeasure("Disk free", (node) => formatBytes(node.disk_available_bytes)),
@@ -150,11 +207,25 @@ function renderNodes(nodes) {
 
 /** @param {Row} purge */
 function describeErasure(purge) {
-  if (purge.is_erased) return createElement("span", "good", "●\u00a0erased from every disk");
-  const progress = Object.assign(document.createElement("progress"), { value: purge.deadline_fraction, title: "Share of the erasure deadline that has passed" });
+  if (purge.is_erased) return createElement("span", "good", "●\u00a0purged rows erased from every disk");
+  const progress = Object.assign(document.createElement("progress"),
+    { value: purge.deadline_fraction, title: "Share of the erasure deadline that has passed" });
   const isOverdue = purge.deadline_fraction >= 1;
   const description = createElement("span", isOverdue ? "bad" : "", progress, `${isOverdue ? "overdue: " : ""}${purge.delay}`);
   return Object.assign(description, { title: purge.delay_details });
+}
+
+/** @param {string} section @param {?Row} list Null if the purges could not be read. @param {string} caption */
+function renderPurges(section, list, caption) {
+  const limitNote = list?.has_more ? `Only ${list.rows.length} are shown; "tidemark purge list" has all. ` : "";
+  renderTable(section, list?.rows, list ? limitNote + caption : "Purges cannot be listed, because the directory does not answer.", [
+    ["Name and ID",
+      (purge) => createElement("div", "", createElement("div", "", purge.name), createElement("div", "short muted", purge.id)), "key"],
+    ["Spans", (purge) => purge.spans, "key"],
+    ["Cutoff (newer rows stay)",
+      (purge) => Object.assign(createElement("span", "", formatDate(purge.cutoff_time)), { title: purge.cutoff }), "short"],
+    ["Committed", (purge) => formatDate(purge.commit_time), "short"],
+    ["Erasure", describeErasure, "erasure"]]);
 }
 
 /** @param {Row} state */
@@ -170,31 +241,85 @@ function renderState(state) {
       `${formatNumber(group.shard_count)}\u00a0${group.is_available ? "under\u2011replicated" : "unavailable"}`)],
     ["Reason", (group) => group.explanation],
     ["First span", (group) => group.first_span, "key"]]);
-  renderTable("shards", state.hot_shards, "No shard is known.", [
+  renderTable("shards", state.hot_shards, state.hot_shards ? "" : "No shard is known.", [
     ["Shard", (shard) => shard.id],
     ["Span", (shard) => shard.span, "key"],
     ["Leader", (shard) => (shard.leader_node_id ? `node ${shard.leader_node_id}` : "none"), "number"],
-    ["Size", (shard) => formatBytes(shard.stored_bytes), "number"],
-    ["Requests/s", (shard) => formatNumber(shard.request_rate), "number"]]);
-  findElement("#purges h2 span").textContent = state.erased_through ? `Everything deleted up to ${formatDate(state.erased_through)} is erased from every disk.` : "";
-  renderTable("purges", state.purges, state.purge_error ? `Purges cannot be listed: ${state.purge_error}` : "No purge has a receipt.", [
-    ["Committed", (purge) => formatDate(purge.commit_time), "short"],
-    ["Name or ID", (purge) => createElement("span", purge.name ? "" : "short", purge.name || purge.id), "key"],
-    ["Spans", (purge) => purge.spans, "key"],
-    ["Erasure", describeErasure]]);
+    ["Size", (shard) => (shard.stored_bytes === null ? UNKNOWN : formatBytes(shard.stored_bytes)), "number"],
+    ["Requests/s", (shard) => (shard.request_rate === null ? UNKNOWN : formatNumber(shard.request_rate)), "number"]]);
+  updateText("#purges h2 span",
+    state.erased_through ? `Everything deleted up to ${formatDate(state.erased_through)} is erased from every disk.` : "");
+  renderPurges("purges", state.recent_purges, state.recent_purges?.rows ? "" : "No purge has a receipt.");
+  // While the list cannot be read, the last one stays on the page.
+  if (state.overdue_purges) {
+    findElement("#overdue").hidden = !state.overdue_purges.rows;
+    renderPurges("overdue", state.overdue_purges, `As of ${formatTime(Date.now())}.`);
+  }
+  findElement("#holds").hidden = !state.holds;
+  renderTable("holds", state.holds, "Rows that are deleted in these spans are not erased until the hold ends.", [
+    ["Name", (hold) => hold.name, "key"],
+    ["Span", (hold) => hold.span, "key"],
+    ["Readable from", (hold) => (hold.is_pending ? "not confirmed yet" : formatDate(hold.start_time)), "short"],
+    ["Ends", (hold) => (hold.expiration_time ? formatDate(hold.expiration_time) : "when released"), "short"],
+    ["Created by", (hold) => hold.principal || UNKNOWN]]);
+}
+
+/** Returns the JSON at path, or throws an error whose message is a sentence for the page. @param {string} path */
+async function fetchJSON(path) {
+  let status = 0;
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(15000) });
+    if (response.ok) return await response.json();
+    status = response.status;
+  } catch (error) {
+    console.warn(error);
+  }
+  if (status === 403) throw new Error("Your certificate's user lacks the role monitor.");
+  throw new Error(`This node ${status ? "cannot serve the console now" : "does not answer"}. Try another node's address.`);
+}
+
+/** @param {string} reason */
+function markStale(reason) {
+  renderHealth("bad", "No answer", `${reason} The figures below are old.`);
+  document.body.className = "stale";
+}
+
+function renderAge() {
+  const age = performance.now() - (answerTime ?? 0);
+  if (answerTime !== null) updateText("#age", `Updated ${Math.floor(age / 1000)} s ago`);
+  if (age > STALE_MILLISECONDS && !document.body.className) markStale("This node is slow or does not answer.");
 }
 
 async function refreshPage() {
+  const startTime = performance.now();
   try {
-    const response = await fetch("console/state", { signal: AbortSignal.timeout(15000) });
-    if (!response.ok) throw new Error(await response.text());
-    renderState(await response.json());
+    renderState(await fetchJSON("console/state"));
+    answerTime = performance.now();
     document.body.className = "";
+    renderAge();
   } catch (error) {
-    renderHealth("bad", "No answer", `This node does not answer, so the figures below are old. Try another node's address. (${error})`);
-    document.body.className = "stale";
+    markStale(/** @type {Error} */ (error).message);
   }
-  setTimeout(refreshPage, REFRESH_MILLISECONDS);
+  setTimeout(refreshPage, startTime + REFRESH_MILLISECONDS - performance.now());
 }
 
+/** Counts the searches, so that a slow one cannot replace the result of a later one. */
+let searchCount = 0;
+
+/** @param {Event} event */
+async function searchPurges(event) {
+  event.preventDefault();
+  const query = /** @type {HTMLInputElement} */ (findElement("#query")).value;
+  const searchNumber = ++searchCount;
+  findElement("#search table").hidden = !query;
+  if (!query) return;
+  renderPurges("search", {}, "Searching…");
+  const [list, caption] = await fetchJSON(`console/purges?${new URLSearchParams({ query })}`).then(
+    (found) => [found, found.rows ? `As of ${formatTime(Date.now())}.` : "No receipt matches."],
+    (error) => [{}, `The search failed. ${error.message}`]);
+  if (searchNumber === searchCount) renderPurges("search", list, caption);
+}
+
+findElement("#search form").addEventListener("submit", searchPurges);
+setInterval(renderAge, 500);
 refreshPage();
