@@ -241,6 +241,9 @@ func (server *Server) failNode(cause error) {
 // startNode recovers the node from its files. The loop does not run yet.
 func (server *Server) startNode(ctx context.Context, peerListener net.Listener) (err error) {
 	config, stored := &server.config, *server.identity.Load()
+	if err := stored.claimStorageDirectories(config.DataDirectory); err != nil {
+		return err
+	}
 	if server.loop, err = osenv.NewLoop(); err != nil {
 		return err
 	}
