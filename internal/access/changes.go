@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -29,12 +30,17 @@ func (gate *Gate) ListRoles(done func(*pb.RoleList, *pb.Error)) {
 }
 
 // StoreChange makes change durable, and returns the resulting roles. Other nodes may not have them yet.
-func (gate *Gate) StoreChange(change *pb.ChangeRoleRequest, done func(*pb.RoleList, *pb.Error)) {
+// user must be an administrator in the roles that change replaces, so a call in progress cannot undo its caller's revocation.
+func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done func(*pb.RoleList, *pb.Error)) {
 	var result *pb.RoleList
 	update := func(old []byte) ([]byte, *pb.Error) {
 		list, failure := decodeRoles(old)
 		if failure != nil {
 			return nil, failure
+		}
+		var denial *pb.Error
+		if !isUnrestricted(user) {
+			denial = security.NewPolicy(list).AuthorizeLevel(user, security.LevelAdmin, pb.Roles_ChangeRole_FullMethodName)
 		}
 		// A repeated deletion may find the role missing because its first attempt succeeded.
 		if err := security.ApplyChange(list, change); err != nil && (result == nil || change.Action != pb.ChangeRoleRequest_ACTION_DELETE) {
@@ -42,6 +48,10 @@ func (gate *Gate) StoreChange(change *pb.ChangeRoleRequest, done func(*pb.RoleLi
 		}
 		result = list
 		encoded, _ := list.MarshalVT() // Encoding into an exactly sized buffer cannot fail.
+		// The repeated attempt of a user who removed its own role changes nothing.
+		if denial != nil && !bytes.Equal(encoded, old) {
+			return nil, denial
+		}
 		return encoded, nil
 	}
 	gate.options.Directory.UpdateSetting(security.RolesSetting, update, func(failure *pb.Error) { done(result, failure) })

@@ -131,7 +131,7 @@ func (service *roleService) WaitForRoles(ctx context.Context, _ *pb.WaitForRoles
 func (service *roleService) ChangeRole(ctx context.Context, change *pb.ChangeRoleRequest) (*pb.RoleList, error) {
 	server, gate := service.server, service.server.node.Access
 	list, err := callOnLoop(ctx, server, func(done func(*pb.RoleList, *pb.Error)) {
-		gate.StoreChange(change, func(list *pb.RoleList, failure *pb.Error) {
+		gate.StoreChange(getCaller(ctx).Name, change, func(list *pb.RoleList, failure *pb.Error) {
 			if failure == nil {
 				server.logger.Info("role changed", "role", change.Role.Name, "action", change.Action, "by", getCaller(ctx).Name)
 			}

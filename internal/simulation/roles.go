@@ -64,7 +64,8 @@ func (cluster *cluster) addUser() {
 func (user *user) grantRole(gate *access.Gate, done func(*pb.Error)) {
 	spans := []*pb.Span{pb.NewSpan(keyspan.Span{Start: makeKey(0)})}
 	role := &pb.Role{Name: user.name, Users: []string{user.name}, ReadSpans: spans, WriteSpans: spans, RangeDeleteSpans: spans}
-	gate.StoreChange(&pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_ADD, Role: role}, func(_ *pb.RoleList, failure *pb.Error) {
+	change := &pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_ADD, Role: role}
+	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) {
 		gate.AnnounceRoles(func() {})
 		done(failure)
 	})
@@ -72,7 +73,8 @@ func (user *user) grantRole(gate *access.Gate, done func(*pb.Error)) {
 
 func (user *user) revokeRole(gate *access.Gate, done func(*pb.Error)) {
 	role := &pb.Role{Name: user.name, Users: []string{user.name}}
-	gate.StoreChange(&pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_REMOVE, Role: role}, func(_ *pb.RoleList, failure *pb.Error) {
+	change := &pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_REMOVE, Role: role}
+	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) {
 		if failure != nil {
 			done(failure)
 		} else {
