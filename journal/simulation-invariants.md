@@ -26,3 +26,39 @@ injected bugs survived, and that 6,000 seeds missed the [skipped split](skipped-
   moved timestamps. They are now limited to 25 s per seed.
 - "With invariants, any dense distribution finds the old bugs." The first sixteen profiles did not find the skipped split or the repeated
   recovery term in the first thousand seeds. Each needed a profile that makes its precondition common.
+
+## Seeds needed
+
+Each bug was put back alone, and seeds ran from 1 until the first failure. These are single measurements, at the commits between
+`dc4dde2` and `5454fe7`; the profiles changed in between. Where only one profile ran, the last column divides by its share of the seeds.
+CI runs 32,000.
+
+| Bug | Failure | First failing seed | Seeds of all profiles |
+|---|---|---|---|
+| The leader counts its own unsynced entry | `early commit` | 1 | 1 (before: over 3,999) |
+| One follower confirms a read | `unconfirmed read` | 1 | 1 (before: 908) |
+| A read joins the round in flight | `unconfirmed read` | 3 | 3 |
+| A default cutoff is returned before the voters raise their floors | A returned timestamp is refused | 5 | 5 |
+| An unverified replica confirms a read | `unconfirmed read` | 10 | 10 |
+| A restart forgets the outgoing voters | `wrong voters` | 23 | 23 |
+| A confirmation of an earlier term counts | `unconfirmed read` | 317 | 317 |
+| A logged write is reported as refused | `unexpected_row` | 438 | 438 (before: 698) |
+| An RPC buffer that the transport retains is reused | Modified message part | 524 | 524 |
+| A removed replica discards a logged split after 10 s | `too few copies` | 95 of `lagging-splits` | About 1,900 |
+| A snapshot skips a logged split | `too few copies` | 228 of `lagging-splits` | About 4,500 |
+| A recovery candidate on an old disk counts votes for its earlier run | `two leaders` | 627 of `rollbacks` | About 7,800 |
+| A held append gets a later term's commit index | `late commit index` | Not found | |
+| An unverified replica keeps a dead leader | No progress | Not found | |
+
+The held append needs a paused leader that receives, in one cycle and with no vote request between them, a lazy follower's rejection
+and the first appends of two later terms. `TestHeldAppendKeepsTheCommitIndexOfItsTerm` scripts that, and fails with the bug.
+`TestUnverifiedReplicaForgetsALeaderThatIsDown` fails with the last one. The repeated recovery term is found by replaying messages,
+which the real transport never does, but which has the same effect as a delayed second nomination.
+
+## Found
+
+- A corrupt replica that an old manifest brought back was never removed, and held its node's erasure watermark. Fixed.
+- After most nodes stall for 10 s, a split vote delays the next campaign by 20 to 50 s, also once the stall is forgotten. Recorded as a known stall.
+- A replica that kept applying after a failed apply, and writes that expired after a clock error, both known, showed within 2,500 seeds.
+
+A seed took 75 ms of CPU before, and 90 to 120 ms after, on a loaded machine.

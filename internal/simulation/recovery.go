@@ -70,7 +70,7 @@ func newFullScan(readTimestamp uint64) *pb.Request {
 // requireProgress fails the run unless findProblem returns nil within progressTimeout.
 func (cluster *cluster) requireProgress(findProblem func() error) {
 	if !cluster.waitUntil(func() bool { return findProblem() == nil }, progressTimeout) && cluster.failure == nil {
-		cluster.reportStall(findProblem())
+		cluster.reportStall(findProblem)
 	}
 }
 
