@@ -31,7 +31,8 @@ func (replica *Replica) Inspect() Inspection {
 	return Inspection{
 		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
 		Term: replica.hardState.Term, CommitIndex: replica.hardState.Commit,
-		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.getLastIndex(), LastTerm: replica.GetLogTerm(replica.getLastIndex()),
+		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.getLastIndex(),
+		LastTerm:           replica.GetLogTerm(replica.getLastIndex()),
 		HasUnappliedChange: len(replica.descriptorChangeIndexes) > 0,
 		IsLeader:           replica.IsLeader(), IsVerified: replica.rejoin.IsCurrent(),
 	}

@@ -95,7 +95,9 @@ func (call *Call) SelectTarget(segment Segment, connections Connections, age tim
 		return call.ReplicaNode, false
 	}
 	if node == 0 {
-		if slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool { return isUp(replica.GetNode()) }) {
+		if slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool {
+			return isUp(replica.GetNode())
+		}) {
 			return 0, false // The replicas are slow, and forwarding would only add to their load.
 		}
 		return connections.FindResponsiveNode(), false

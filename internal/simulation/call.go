@@ -53,7 +53,9 @@ func (client *client) sendWrite(write *pb.WriteRequest, deadline time.Duration, 
 func (call *call) issueID() {
 	client, write := call.client, call.request.Write
 	call.releaseID()
-	write.Id = &pb.RequestId{ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime().Add(client.clockOffset)))}
+	write.Id = &pb.RequestId{
+		ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime().Add(client.clockOffset))),
+	}
 	write.Id.Sequence, write.LowestUnansweredSequence = client.sequencer.Issue()
 	call.ownsID = true
 }

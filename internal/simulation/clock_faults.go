@@ -36,7 +36,8 @@ func injectClockStep(target *machine, duration time.Duration) {
 // faults in progress have then lasted that much longer.
 func injectExpiredTimeouts(target *machine, _ time.Duration) {
 	cluster := target.cluster
-	cluster.skipTime(drawElement(cluster.random, []*machine{target}, cluster.listRunning()), drawDuration(cluster.random, 2*time.Second, maxSkippedTime))
+	cluster.skipTime(drawElement(cluster.random, []*machine{target}, cluster.listRunning()),
+		drawDuration(cluster.random, 2*time.Second, maxSkippedTime))
 }
 
 func (cluster *cluster) skipTime(machines []*machine, duration time.Duration) {

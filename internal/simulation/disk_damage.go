@@ -181,12 +181,15 @@ func injectDamagedFile(target *machine, _ time.Duration) {
 
 // damageFinalDisks empties or rolls back two disks, mostly those with the newest state.
 func (cluster *cluster) damageFinalDisks() {
-	candidates := slices.DeleteFunc(slices.Clone(cluster.machines), func(machine *machine) bool { return machine.id == 0 || machine.isFounding })
-	cluster.random.Shuffle(len(candidates), func(left, right int) { candidates[left], candidates[right] = candidates[right], candidates[left] })
+	candidates := slices.DeleteFunc(slices.Clone(cluster.machines),
+		func(machine *machine) bool { return machine.id == 0 || machine.isFounding })
+	cluster.random.Shuffle(len(candidates),
+		func(left, right int) { candidates[left], candidates[right] = candidates[right], candidates[left] })
 	if cluster.random.IntN(4) != 0 {
 		scores := map[identity.NodeID]int{}
 		for _, held := range cluster.replication.copies {
-			scores[held.node] += int(held.state.Applied.Descriptor.Generation*1000 + held.state.Applied.AppliedIndex + 100*countIf(held.state.IsLeader))
+			scores[held.node] += int(held.state.Applied.Descriptor.Generation*1000 + held.state.Applied.AppliedIndex +
+				100*countIf(held.state.IsLeader))
 		}
 		slices.SortStableFunc(candidates, func(left, right *machine) int { return scores[right.id] - scores[left.id] })
 	}

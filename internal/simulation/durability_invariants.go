@@ -94,7 +94,8 @@ func (cluster *cluster) checkCopyCounts() {
 					continue
 				}
 				if holders := model.listHolders(writer, history.applied, key); len(holders) < history.quorumSize {
-					cluster.reportFailure("too few copies: the writes from key %q on, through entry %d of shard %d, are on nodes %v, expected %d nodes",
+					cluster.reportFailure(
+						"too few copies: the writes from key %q on, through entry %d of shard %d, are on nodes %v, expected %d nodes",
 						key, history.applied.index, writer.id, holders, history.quorumSize)
 				}
 			}

@@ -55,7 +55,8 @@ func TestHeldAppendKeepsTheCommitIndexOfItsTerm(t *testing.T) {
 		var successor *machine
 		require.True(scenario.t, scenario.waitUntil(func() bool {
 			for _, machine := range scenario.machines {
-				if info := scenario.findShard(firstShard).infos[machine.id]; machine != leader && info.IsLeader && info.AppliedIndex == info.LastIndex {
+				info := scenario.findShard(firstShard).infos[machine.id]
+				if machine != leader && info.IsLeader && info.AppliedIndex == info.LastIndex {
 					successor = machine
 				}
 			}

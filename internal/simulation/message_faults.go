@@ -28,7 +28,8 @@ func (cluster *cluster) drawMessageSelector(target *machine) messageSelector {
 	selected := drawElement(random, transport.ChannelReplica, transport.ChannelReplica, transport.ChannelReplica, transport.ChannelRPC)
 	salt, isOutgoing := random.Uint64(), random.IntN(3) == 0
 	shardDivisor, typeDivisor := drawElement[uint64](random, 1, 1, 2, 3), drawElement[uint64](random, 1, 2, 4, 4)
-	cluster.printEvent("  channel %d of nodes %v (outgoing: %t), 1/%d of the shards, 1/%d of the types", selected, nodes, isOutgoing, shardDivisor, typeDivisor)
+	cluster.printEvent("  channel %d of nodes %v (outgoing: %t), 1/%d of the shards, 1/%d of the types",
+		selected, nodes, isOutgoing, shardDivisor, typeDivisor)
 	return func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
 		if isOutgoing {
 			to = from
@@ -47,9 +48,10 @@ func (cluster *cluster) drawMessageSelector(target *machine) messageSelector {
 func injectDroppedMessages(target *machine, duration time.Duration) {
 	cluster := target.cluster
 	isSelected := cluster.drawMessageSelector(target)
-	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
-		return 0, isSelected(from, to, channel, payload)
-	}))
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(
+		func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			return 0, isSelected(from, to, channel, payload)
+		}))
 }
 
 // injectDelayedMessages holds messages until the fault ends, or each for its whole duration. They
@@ -57,15 +59,16 @@ func injectDroppedMessages(target *machine, duration time.Duration) {
 func injectDelayedMessages(target *machine, duration time.Duration) {
 	cluster := target.cluster
 	isSelected, endTime, isConstant := cluster.drawMessageSelector(target), cluster.getTime()+duration, cluster.random.IntN(2) == 0
-	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
-		switch {
-		case !isSelected(from, to, channel, payload):
-			return 0, false
-		case isConstant:
-			return min(duration, cluster.loadDuration), false
-		}
-		return max(min(endTime, cluster.faultsEnd)-cluster.getTime(), 0), false
-	}))
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(
+		func(from, to identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+			switch {
+			case !isSelected(from, to, channel, payload):
+				return 0, false
+			case isConstant:
+				return min(duration, cluster.loadDuration), false
+			}
+			return max(min(endTime, cluster.faultsEnd)-cluster.getTime(), 0), false
+		}))
 }
 
 // dropReplicaMessages drops, for duration, the messages of the shards from firstShard on to the nodes for which isAffected holds.

@@ -99,7 +99,8 @@ func (cluster *cluster) runWithFaultyMinority() {
 	var faults []Fault
 	var repairs []func()
 	for _, index := range cluster.random.Perm(cluster.machineCount)[:2] {
-		fault := drawElement(cluster.random, FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition)
+		fault := drawElement(cluster.random,
+			FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition)
 		faults = append(faults, fault)
 		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration), func() {
 			if target := cluster.machines[index]; target.node != nil {
@@ -129,7 +130,8 @@ func injectLastingFault(target *machine, fault Fault) (repair func()) {
 		target.process.Pause()
 		return target.process.Resume
 	case FaultClockJump:
-		target.setClockOffset(drawDuration(cluster.random, 50*time.Millisecond, time.Hour) * drawElement[time.Duration](cluster.random, -1, 1))
+		target.setClockOffset(drawDuration(cluster.random, 50*time.Millisecond, time.Hour) *
+			drawElement[time.Duration](cluster.random, -1, 1))
 		return target.resetClock
 	case FaultSlowDisk:
 		target.setSyncDuration(drawDuration(cluster.random, 100*time.Millisecond, 20*time.Second))

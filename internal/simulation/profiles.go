@@ -94,7 +94,8 @@ func configureFinalDamage(drawn *parameters, random *rand.Rand) {
 	drawn.addFaults(drawElement(random, FaultDelayedMessages, FaultLossyNetwork), drawElement(random, FaultKill, FaultClusterOutage))
 	drawn.damagesFinalDisks = true
 	if random.IntN(2) == 0 { // Restarted replicas miss a move, and then lose their leader.
-		drawn.faults = drawSubset(random, []Fault{FaultLaggingReplicas, FaultDroppedMessages, FaultDelayedMessages, FaultKill, FaultPowerLoss})
+		drawn.faults = drawSubset(random,
+			[]Fault{FaultLaggingReplicas, FaultDroppedMessages, FaultDelayedMessages, FaultKill, FaultPowerLoss})
 		drawn.warmUpDuration = time.Second
 		drawn.machineCount, drawn.actions, drawn.loggedChangeFaultProbability = drawElement(random, 6, 7), []action{actionMove}, 0.2
 	}
@@ -112,7 +113,8 @@ func configureRollbacks(drawn *parameters, random *rand.Rand) {
 // configureElections changes leaders often, under reads and with uncommitted entries.
 func configureElections(drawn *parameters, random *rand.Rand) {
 	configureDenseFaults(drawn, random)
-	drawn.faults = append(drawSubset(random, []Fault{FaultPause, FaultIsolation, FaultPartition, FaultReset, FaultDroppedMessages, FaultPowerLoss}),
+	drawn.faults = append(drawSubset(random,
+		[]Fault{FaultPause, FaultIsolation, FaultPartition, FaultReset, FaultDroppedMessages, FaultPowerLoss}),
 		FaultDelayedMessages)
 	drawn.machineCount, drawn.shardCount, drawn.warmUpDuration = drawElement(random, 5, 5, 6), 1, 300*time.Millisecond
 	drawn.actions = []action{actionTransfer, actionTransfer, actionTransfer, actionMove}
@@ -122,7 +124,8 @@ func configureElections(drawn *parameters, random *rand.Rand) {
 // configureSplits follows each descriptor change with a fault, while short logs force snapshots.
 func configureSplits(drawn *parameters, random *rand.Rand) {
 	configureDenseFaults(drawn, random)
-	drawn.faults = append(drawSubset(random, []Fault{FaultStalledTasks, FaultClusterOutage, FaultKill, FaultIsolation, FaultExpiredTimeouts}),
+	drawn.faults = append(drawSubset(random,
+		[]Fault{FaultStalledTasks, FaultClusterOutage, FaultKill, FaultIsolation, FaultExpiredTimeouts}),
 		FaultDroppedMessages, FaultDroppedMessages)
 	drawn.machineCount, drawn.shardCount, drawn.warmUpDuration = drawElement(random, 6, 7), 1, 300*time.Millisecond
 	drawn.actions, drawn.budgets.LogBytes, drawn.budgets.SegmentBytes = []action{actionSplit, actionMove}, 2<<10, 1<<10

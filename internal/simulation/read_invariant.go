@@ -50,7 +50,9 @@ func (cluster *cluster) serveRequest(target *machine, request *pb.Request, respo
 		}
 		hasConfirmed := func(id identity.ReplicaID) bool {
 			return id.GetNode() == node || network.HasRoundTripSince(id.GetNode(), arrivalEvent) &&
-				slices.ContainsFunc(shard.votingPeriods[id], func(period votingPeriod) bool { return period.term <= term && period.lastEvent >= arrivalEvent })
+				slices.ContainsFunc(shard.votingPeriods[id], func(period votingPeriod) bool {
+					return period.term <= term && period.lastEvent >= arrivalEvent
+				})
 		}
 		for generation := route.Shard.Generation; term != math.MaxUint64; generation++ {
 			descriptor := cluster.observed.descriptors[shardNumber{route.Shard.Id, generation}]
@@ -61,7 +63,8 @@ func (cluster *cluster) serveRequest(target *machine, request *pb.Request, respo
 				return
 			}
 		}
-		cluster.reportFailure("unconfirmed read: node %d answered a latest get on shard %d in term %d, but no quorum confirmed that term after it arrived",
+		cluster.reportFailure(
+			"unconfirmed read: node %d answered a latest get on shard %d in term %d, but no quorum confirmed that term after it arrived",
 			node, shardID, route.Term)
 	})
 }

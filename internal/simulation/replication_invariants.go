@@ -75,7 +75,8 @@ func (model *replicationModel) findShard(id identity.ShardID) *shardModel {
 // observeReplication checks the replicas of a process that has just started, at each of its steps.
 func (cluster *cluster) observeReplication(observed *machine) {
 	store, id := observed.node.Store, observed.id
-	copies := slices.DeleteFunc(slices.Clone(cluster.replication.copies), func(local *durableCopy) bool { return local.node != id || local.isRetired })
+	copies := slices.DeleteFunc(slices.Clone(cluster.replication.copies),
+		func(local *durableCopy) bool { return local.node != id || local.isRetired })
 	var replicas []*replica.Replica
 	var inspectedProgress raftlog.Progress
 	observeStep := func(isCycleEnd bool) {
@@ -222,7 +223,8 @@ func (cluster *cluster) checkAppend(from, _ identity.NodeID, channel transport.C
 		return 0, false
 	}
 	id, term, index := replica.InspectAppend(payload)
-	if shard := cluster.replication.findShard(id); shard != nil && index < uint64(len(shard.committedTerms)) && shard.committedTerms[index] > term {
+	if shard := cluster.replication.findShard(id); shard != nil &&
+		index < uint64(len(shard.committedTerms)) && shard.committedTerms[index] > term {
 		cluster.reportFailure("late commit index: node %d sent an append of shard %d in term %d with commit index %d, which is of term %d",
 			from, id, term, index, shard.committedTerms[index])
 	}
