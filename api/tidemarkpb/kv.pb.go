@@ -249,9 +249,11 @@ type RequestId struct {
 	// Increases with each write of the client, starting at 1.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The client's time at the first attempt. A request older than 10 minutes is refused.
-	Timestamp     uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The client_id that an authenticated caller sent. The server overwrites it.
+	UnboundClientId uint64 `protobuf:"fixed64,4,opt,name=unbound_client_id,json=unboundClientId,proto3" json:"unbound_client_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RequestId) Reset() {
@@ -301,6 +303,13 @@ func (x *RequestId) GetSequence() uint64 {
 func (x *RequestId) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *RequestId) GetUnboundClientId() uint64 {
+	if x != nil {
+		return x.UnboundClientId
 	}
 	return 0
 }
@@ -1993,11 +2002,12 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
 	"\x0funbounded_start\x18\x03 \x01(\bR\x0eunboundedStart\x12#\n" +
-	"\runbounded_end\x18\x04 \x01(\bR\funboundedEnd\"b\n" +
+	"\runbounded_end\x18\x04 \x01(\bR\funboundedEnd\"\x8e\x01\n" +
 	"\tRequestId\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"J\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12*\n" +
+	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"J\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

@@ -328,8 +328,11 @@ type Prepare struct {
 	End   []byte `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"`
 	// The timestamp of the home shard's pending write, which is below the commit timestamp.
 	PendingTimestamp uint64 `protobuf:"fixed64,5,opt,name=pending_timestamp,json=pendingTimestamp,proto3" json:"pending_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Makes the part conflict with the precondition of a write that has its ID but another home key.
+	// Unset only in entries of older releases.
+	ConflictsWithReusedId bool `protobuf:"varint,6,opt,name=conflicts_with_reused_id,json=conflictsWithReusedId,proto3" json:"conflicts_with_reused_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -395,6 +398,13 @@ func (x *Prepare) GetPendingTimestamp() uint64 {
 		return x.PendingTimestamp
 	}
 	return 0
+}
+
+func (x *Prepare) GetConflictsWithReusedId() bool {
+	if x != nil {
+		return x.ConflictsWithReusedId
+	}
+	return false
 }
 
 // Decide logs the home shard's decision, and discards its own part after an abort. The first decision is final.
@@ -1410,8 +1420,10 @@ type PreparedWrite struct {
 	Timestamp uint64                   `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// That of the Prepare, or zero on the home shard. The GC threshold does not pass it.
 	PendingTimestamp uint64 `protobuf:"fixed64,4,opt,name=pending_timestamp,json=pendingTimestamp,proto3" json:"pending_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the Prepare.
+	ConflictsWithReusedId bool `protobuf:"varint,5,opt,name=conflicts_with_reused_id,json=conflictsWithReusedId,proto3" json:"conflicts_with_reused_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PreparedWrite) Reset() {
@@ -1470,6 +1482,13 @@ func (x *PreparedWrite) GetPendingTimestamp() uint64 {
 		return x.PendingTimestamp
 	}
 	return 0
+}
+
+func (x *PreparedWrite) GetConflictsWithReusedId() bool {
+	if x != nil {
+		return x.ConflictsWithReusedId
+	}
+	return false
 }
 
 // Receipt records a committed write that has range deletes.
@@ -1987,13 +2006,14 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
 	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplitB\x06\n" +
-	"\x04kind\"\xa8\x01\n" +
+	"\x04kind\"\xe1\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
-	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\"\xb1\x01\n" +
+	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\x127\n" +
+	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\"\xb1\x01\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
@@ -2065,12 +2085,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12(\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12+\n" +
-	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\xa4\x01\n" +
+	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\xdd\x01\n" +
 	"\rPreparedWrite\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
-	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\"\xa5\x02\n" +
+	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\x127\n" +
+	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\"\xa5\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
