@@ -58,6 +58,9 @@ func (cluster *cluster) addCopy(opened *replica.Replica) *durableCopy {
 func (cluster *cluster) replaceCopy(previous *durableCopy, opened *replica.Replica) *durableCopy {
 	cluster.retireCopy(previous)
 	added := cluster.addCopy(opened)
+	if previous.replica == opened { // A split leaves the log as it is.
+		added.synced, added.unsynced = previous.synced, previous.unsynced
+	}
 	if previous.replica.GetID() != opened.GetID() || cluster.wasDamaged(previous.node) {
 		return added
 	}
