@@ -17,8 +17,8 @@ const (
 	// The shards check each row against the purges within the history. Refreshing the receipts
 	// covers those that leave the history during a long import.
 	receiptRefreshInterval = 250 * time.Millisecond
-	// A refresh lists again the purges of this period, because receipts are not published in commit order.
-	receiptRefreshOverlap = time.Minute
+	// receiptRefreshRatio is the least interval as a multiple of a refresh's duration.
+	receiptRefreshRatio = 10
 )
 
 // purgeVerdict says whether a purge after the export has removed a row.
@@ -44,10 +44,10 @@ type purgeFilter struct {
 }
 
 type listedReceipts struct {
-	index *tombstone.Index
-	// listedThrough is the highest commit timestamp in index.
-	listedThrough, expiredThrough hlc.Timestamp
-	refreshTime                   time.Time
+	index           *tombstone.Index
+	expiredThrough  hlc.Timestamp
+	refreshTime     time.Time
+	refreshDuration time.Duration
 }
 
 // includeKey widens the filter if key is outside the export's span, as in an edited file.
@@ -88,9 +88,9 @@ func (filter *purgeFilter) makeAmbiguityError(row client.Row) error {
 		filter.app.formatData(row.Key), reason)
 }
 
-// refreshReceipts lists the new receipts if they are due, and fails if any that matter have expired.
+// refreshReceipts lists the receipts if they are due, and fails if any that matter have expired.
 func (filter *purgeFilter) refreshReceipts(ctx context.Context) error {
-	if time.Since(filter.receipts.refreshTime) >= receiptRefreshInterval {
+	if time.Since(filter.receipts.refreshTime) >= max(receiptRefreshInterval, receiptRefreshRatio*filter.receipts.refreshDuration) {
 		if err := filter.listReceipts(ctx); err != nil {
 			return fmt.Errorf("list the purges since the export: %w", err)
 		}
@@ -102,6 +102,7 @@ func (filter *purgeFilter) refreshReceipts(ctx context.Context) error {
 	return nil
 }
 
+// listReceipts lists every purge since the export, because a receipt can be published any time after later ones.
 func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 	if filter.purges == nil {
 		if filter.purges, err = filter.app.connectPurges(); err != nil {
@@ -109,10 +110,9 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 		}
 	}
 	receipts := &filter.receipts
-	isFirst := receipts.refreshTime.IsZero()
+	isFirst, startTime := receipts.refreshTime.IsZero(), time.Now()
 	request := &pb.ListPurgesRequest{
-		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: isFirst,
-		CommittedAfter: uint64(max(filter.exportTimestamp, receipts.listedThrough.Add(-receiptRefreshOverlap))),
+		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: true, CommittedAfter: uint64(filter.exportTimestamp),
 	}
 	var tombstones []tombstone.Tombstone
 	for page, err := range filter.app.listPurgePages(ctx, filter.purges, request) {
@@ -123,7 +123,6 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 			receipts.expiredThrough = hlc.Timestamp(page.ExpiredThrough)
 		}
 		for _, purge := range page.Purges {
-			receipts.listedThrough = max(receipts.listedThrough, hlc.Timestamp(purge.CommitTimestamp))
 			for _, span := range purge.Spans {
 				tombstones = append(tombstones, tombstone.Tombstone{
 					Span: span.GetKeySpan(), Cutoff: hlc.Timestamp(purge.Cutoff), Commit: hlc.Timestamp(purge.CommitTimestamp),
@@ -131,6 +130,6 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 			}
 		}
 	}
-	receipts.index, receipts.refreshTime = receipts.index.Insert(tombstones), time.Now()
+	receipts.index, receipts.refreshTime, receipts.refreshDuration = receipts.index.Insert(tombstones), time.Now(), time.Since(startTime)
 	return nil
 }

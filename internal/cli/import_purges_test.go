@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+// fakeReceiptService lists its unpublished receipts only to a caller that waits for them.
+type fakeReceiptService struct {
+	pb.PurgesClient
+	published, unpublished []*pb.Purge
+}
+
+func (service *fakeReceiptService) ListPurges(_ context.Context, request *pb.ListPurgesRequest,
+	_ ...grpc.CallOption) (*pb.ListPurgesResponse, error) {
+	if request.WaitForReceipts {
+		service.published, service.unpublished = append(service.published, service.unpublished...), nil
+	}
+	response := &pb.ListPurgesResponse{}
+	for _, purge := range service.published {
+		if purge.CommitTimestamp > request.CommittedAfter {
+			response.Purges = append(response.Purges, purge)
+		}
+	}
+	return response, nil
+}
+
+// Once such a purge has left the history, only its receipt keeps the import from restoring its rows.
+func TestImportFindsAReceiptThatIsPublishedAfterLaterOnes(t *testing.T) {
+	exportTimestamp := hlc.FromTime(time.Now())
+	makeReceipts := func(key string, delay time.Duration) []*pb.Purge {
+		commit := uint64(exportTimestamp.Add(delay))
+		return []*pb.Purge{{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey([]byte(key)))}, Cutoff: commit - 1, CommitTimestamp: commit}}
+	}
+	service := &fakeReceiptService{published: makeReceipts("a", time.Hour)}
+	filter := purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp}
+	require.NoError(t, filter.listReceipts(t.Context()))
+	service.unpublished = makeReceipts("b", time.Minute)
+	require.NoError(t, filter.listReceipts(t.Context()))
+	require.Equal(t, purged, filter.classifyRow(client.Row{Key: []byte("b"), Timestamp: exportTimestamp}))
+}
