@@ -162,7 +162,8 @@ function renderSummary(state) {
   const directoryNote = state.directory_problem && ` The directory is unavailable: ${state.directory_problem}.`;
   if (state.is_available && state.put_refusing_shard_count > 0) {
     renderHealth("bad", "Puts refused",
-      `${state.put_refusing_shard_count} of ${formatCount(state.shard_count, "shard")} refuse puts; "tidemark status" says why.${directoryNote}`);
+      `${state.put_refusing_shard_count} of ${formatCount(state.shard_count, "shard")} refuse puts; ` +
+      `"tidemark status" says why.${directoryNote}`);
   } else if (state.is_available && state.tolerated_failure_count === 0) {
     renderHealth("bad", "Available, at risk", `Every shard serves, but one more node failure can stop a shard.${directoryNote}`);
   } else if (state.is_available) {

@@ -1,0 +1,14 @@
+# The Python client
+
+An application in Python needed 131 lines for tuples, request IDs, cutoffs, retries and paging, and a mistake in them restored
+purged rows or removed newer ones.
+
+| Decision | Alternative | Reason |
+|---|---|---|
+| Unary calls, which a node forwards | Routing and batching, as in Go | Routing would be a second copy of logic that only Go runs in the simulation. The cost of the extra hop was not measured. |
+| The default of `cutoff` and `name` is `...` | `None` | `cutoff=settings.get("retention")` would purge everything when the setting is missing. |
+| A cutoff request goes to another endpoint after each tenth of its timeout | One endpoint, or all at once | One paused node would use up the 250 ms; all at once multiplies the load of every purge. |
+| A forked process is refused | A new client ID after `fork` | gRPC channels are not safe to inherit either. |
+| Generated messages are committed | Generating them at installation | Installation then needs no compiler. The API only gains fields, so older messages stay valid. |
+
+With the preferred endpoint of five paused, the cutoff arrived after 30, 33, 31, 31 and 73 ms, on a loaded machine.
