@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,6 +102,8 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 			return applyConfigFile(command.Flags(), configPath)
 		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			// A node outlives its terminal and the reader of its log.
+			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 			if config.Logger, err = newLogger(app.stderr, logFormat, logLevel); err != nil {
 				return err
 			}

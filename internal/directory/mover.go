@@ -23,8 +23,6 @@ const (
 	pinDuration      = time.Hour
 	// preSplitTimeout ends a pre-split whose caller has stopped asking for its progress.
 	preSplitTimeout = 30 * time.Second
-	// A node with less than this fraction of its disk free receives no replicas.
-	minFreeDiskFraction = 0.05
 )
 
 // sentOrder is the latest order for a shard.
@@ -101,7 +99,7 @@ func (mover *mover) makeTopology() *placement.Topology {
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
 			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
-			IsFull:    float64(summary.GetDiskAvailableBytes()) < minFreeDiskFraction*float64(summary.GetDiskTotalBytes()),
+			IsFull:    summary.GetIsDiskFull(),
 		}
 		if mover.nodes[id].addressCheck.failure != "" { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true

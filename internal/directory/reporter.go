@@ -182,7 +182,7 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 	stats, corruptIDs := options.Store.GetStats(), options.Store.ListCorruptShards()
 	summary := &directorypb.NodeSummary{
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
-		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes,
+		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,
 		CanLead: options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 	}
 	for _, shardID := range corruptIDs {

@@ -39,6 +39,8 @@ func (view *View) ScrubTable(position *ScrubPosition, maxBytes int) (storedBytes
 	span := view.span
 	if source.Number == position.number {
 		span = span.Intersect(keyspan.Span{Start: position.nextKey})
+	} else if err := source.VerifyMetadata(); err != nil {
+		return 0, false, err
 	}
 	*position = ScrubPosition{number: source.Number}
 	var cursor table.Cursor

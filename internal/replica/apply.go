@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -127,7 +129,9 @@ func (replica *Replica) takeApplyJob() applyJob {
 	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 {
 		if indexes[0] > queue[0].GetIndex() {
 			count = min(count, int(indexes[0]-queue[0].GetIndex()))
-		} else if count = 1; replica.checkpoint.isRunning {
+		} else if count = 1; replica.checkpoint.failed != nil {
+			replica.abandonCheckpoint()
+		} else if replica.checkpoint.isRunning {
 			replica.machine.GetTree().ExpediteCheckpoint()
 			return applyJob{}
 		}
@@ -159,6 +163,15 @@ func (replica *Replica) finishApply(job *applyJob) {
 		if len(job.outcome.Children) > 0 {
 			host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
 		}
+		return
+	}
+	if errors.Is(job.err, shard.ErrSplitNeedsSpace) {
+		replica.apply.queue, replica.apply.isRunning = append(job.entries, replica.apply.queue...), true
+		host.Loop.Schedule(checkpointRetryDelay, func() {
+			if replica.apply.isRunning = false; !replica.isClosed {
+				replica.requestApply()
+			}
+		})
 		return
 	}
 	if job.err != nil {

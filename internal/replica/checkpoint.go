@@ -20,6 +20,8 @@ type checkpointState struct {
 	// published is the state that survives a crash without the log.
 	published              *shard.State
 	isRequested, isRunning bool
+	// failed is the running checkpoint while it waits for disk space.
+	failed *shard.Checkpoint
 }
 
 // GetCheckpointState returns the state of the last published checkpoint.
@@ -86,6 +88,8 @@ func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error
 	switch {
 	case replica.isClosed:
 	case errors.Is(err, syscall.ENOSPC):
+		replica.checkpoint.failed = checkpoint
+		replica.requestApply()
 		host.Loop.Schedule(checkpointRetryDelay, func() { replica.retryCheckpoint(checkpoint) })
 	case err != nil:
 		host.Listener.OnStorageError(replica, err)
@@ -97,15 +101,21 @@ func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error
 	}
 }
 
+// abandonCheckpoint replaces the failed checkpoint by a request for a new one.
+func (replica *Replica) abandonCheckpoint() {
+	replica.checkpoint.failed, replica.checkpoint.isRunning, replica.checkpoint.isRequested = nil, false, true
+}
+
 // retryCheckpoint repeats a checkpoint that found the disk full, or replaces it if the GC threshold has
 // since made garbage of some rows. The old threshold would keep those, and so the disk full.
 func (replica *Replica) retryCheckpoint(failed *shard.Checkpoint) {
 	switch {
-	case replica.isClosed:
+	case replica.isClosed || replica.checkpoint.failed != failed:
 	case replica.machine.GetTree().FreesSpace(failed.State.GCThreshold, replica.state.GCThreshold, 0):
-		replica.checkpoint.isRunning = false
-		replica.RequestCheckpoint()
+		replica.abandonCheckpoint()
+		replica.startCheckpoint()
 	default:
+		replica.checkpoint.failed = nil
 		replica.publishCheckpoint(failed)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
-	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -207,7 +206,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 		statistics, _ := process.Stat()
 		status.ResidentBytes = uint64(statistics.ResidentMemory())
 	}
-	disk, _ := osfs.New().GetDiskUsage(server.config.DataDirectory)
+	disk, _ := server.node.Store.MeasureDisk()
 	status.DiskTotalBytes, status.DiskAvailableBytes = disk.TotalBytes, disk.AvailableBytes
 	return status, nil
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -79,7 +78,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
 		float64(server.requestBudget.usedBytes.Load()+server.largeRequestBudget.usedBytes.Load()))
 	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.responseBudget.usedBytes.Load()))
-	if disk, err := osfs.New().GetDiskUsage(server.config.DataDirectory); err == nil {
+	if disk, err := server.node.Store.MeasureDisk(); err == nil {
 		emitGauge("disk_total_bytes", "Size of the data directory's file system.", float64(disk.TotalBytes))
 		emitGauge("disk_available_bytes", "Free space on the data directory's file system.", float64(disk.AvailableBytes))
 	}

@@ -191,6 +191,7 @@ func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerificat
 			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
 				response = &pb.ReplicaDigest{Error: failure}
 			} else if err != nil {
+				server.loop.Post(func() { server.node.Store.ReportStorageError(machine, err) })
 				response = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
 			}
 			server.loop.Post(func() { respond(response) })

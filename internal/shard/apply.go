@@ -41,7 +41,8 @@ type Outcome struct {
 
 // Apply applies consecutive committed entries and publishes the new State. An entry that changes
 // the descriptor is passed alone, with no checkpoint in flight, and always yields its result.
-// After an error the machine refuses every apply, read and checkpoint; reopen it from its last checkpoint.
+// A split that finds the disk full returns ErrSplitNeedsSpace, changes nothing, and may be passed again.
+// After any other error the machine refuses every apply, read and checkpoint; reopen it from its last checkpoint.
 func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
 	if failure := machine.failure.Load(); failure != nil {
 		return Outcome{}, *failure
@@ -64,11 +65,16 @@ func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outco
 			results = make([]Result, header.CommandCount)
 			outcome.Results[position] = results
 		}
+		index, term, timestamp := machine.state.AppliedIndex, machine.state.AppliedTerm, machine.state.HighestTimestamp
 		if err == nil {
 			err = machine.advancePosition(entry, header)
 		}
 		if err == nil {
 			err = machine.applyCommands(header, commands, results, &outcome)
+		}
+		if errors.Is(err, ErrSplitNeedsSpace) {
+			machine.state.AppliedIndex, machine.state.AppliedTerm, machine.state.HighestTimestamp = index, term, timestamp
+			return Outcome{}, err
 		}
 		if err != nil {
 			failure := fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), machine.state.Descriptor.GetId(), err)

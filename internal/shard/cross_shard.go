@@ -55,9 +55,9 @@ func (machine *Machine) preparePart(request *pb.WriteRequest, homeKey []byte, pe
 	}
 	if part := shardpb.ClipWrite(request, machine.state.Descriptor.GetKeySpan()); part != nil {
 		machine.ownRecords()
-		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, &PreparedWrite{
+		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, (&PreparedWrite{
 			Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp), PendingTimestamp: pendingTimestamp,
-		})
+		}).SortPart())
 	}
 	return timestamp
 }

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -11,6 +13,9 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
+
+// ErrSplitNeedsSpace matches the error of a split that found the disk full.
+var ErrSplitNeedsSpace = errors.New("the split waits for disk space")
 
 // makeWrongShardError omits the shard's bounds, which the caller may have no right to see.
 func (state *State) makeWrongShardError(requested keyspan.Span) *pb.Error {
@@ -90,7 +95,9 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
 	}
 	trees, err := machine.tree.Split(specs, parent.GCThreshold, parent.HighestTimestamp)
-	if err != nil {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil, fmt.Errorf("%w: %w", ErrSplitNeedsSpace, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("split into %d shards: %w", len(specs), err)
 	}
 	machine.state = *parent

@@ -74,8 +74,11 @@ type record interface {
 	GetRequestID() tombstone.RequestID
 }
 
-// indexRecords derives preparedIDs and pendingIDs.
+// indexRecords derives preparedIDs and pendingIDs, and sorts the prepared parts, which no other State shares yet.
 func (state *State) indexRecords() *State {
+	for _, prepared := range state.Prepared {
+		prepared.SortPart()
+	}
 	state.preparedIDs, state.pendingIDs = listIDs(state.Prepared), listIDs(state.Pending)
 	return state
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 // Tables are written no faster than their backlog requires, because a log sync waits for whatever
@@ -156,6 +157,10 @@ func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction)
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
 			store.options.Loop.Schedule(sweepInterval, func() { local.isCompacting = false })
+			return
+		case errors.Is(err, table.ErrUnreadable):
+			store.ReportStorageError(compacted.GetMachine(), err)
+			store.options.Loop.Schedule(scrubRetryDelay, func() { local.isCompacting = false })
 			return
 		case err != nil:
 			store.handleStorageError(compacted, err)

@@ -1,14 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 )
+
+const tableDirectoryName, logDirectoryName = "tables", "log"
 
 // getDiskReserve returns the free space below which puts are refused. The reserve is for deletes,
 // flushes and compactions. Space is reclaimed only after a checkpoint, so the write buffers must fit in it.
@@ -72,6 +76,23 @@ func (store *Store) getSpareBytes() int64 {
 	return spareBytes
 }
 
+// MeasureDisk returns the usage of the node's volume that is closest to its reserve; the tables and the
+// log may be linked to volumes of their own. It blocks on I/O, and is safe for concurrent use.
+func (store *Store) MeasureDisk() (env.DiskUsage, error) {
+	var usages []env.DiskUsage
+	for _, name := range []string{".", tableDirectoryName, logDirectoryName} {
+		usage, err := store.options.FS.GetDiskUsage(filepath.Join(store.options.DataDirectory, name))
+		if err != nil {
+			return env.DiskUsage{}, err
+		}
+		usages = append(usages, usage)
+	}
+	getHeadroom := func(usage env.DiskUsage) int64 {
+		return int64(usage.AvailableBytes - store.options.Budgets.getDiskReserve(usage))
+	}
+	return slices.MinFunc(usages, func(left, right env.DiskUsage) int { return cmp.Compare(getHeadroom(left), getHeadroom(right)) }), nil
+}
+
 // reclaimFiles unlinks obsolete files and measures the free space.
 func (store *Store) reclaimFiles() {
 	if store.maintenance.isReclaiming {
@@ -86,7 +107,7 @@ func (store *Store) reclaimFiles() {
 	var usage env.DiskUsage
 	store.runTask(env.TaskFlush, func() (err error) {
 		if err = store.engine.Reclaim(target); err == nil || errors.Is(err, syscall.ENOSPC) {
-			usage, err = store.options.FS.GetDiskUsage(store.options.DataDirectory)
+			usage, err = store.MeasureDisk()
 		}
 		return err
 	}, func(err error) {

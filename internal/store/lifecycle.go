@@ -156,13 +156,6 @@ func (store *Store) requestRepairs() {
 	}
 }
 
-// ReportStorageError reports an error from a read of machine that the caller ran itself.
-func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
-	if local := store.shardsByID[machine.GetState().Descriptor.GetShardID()]; local != nil && local.replica != nil && local.replica.GetMachine() == machine {
-		store.handleStorageError(local.replica, err)
-	}
-}
-
 func (store *Store) handleMessage(from identity.NodeID, payload []byte) {
 	message, err := replica.DecodeMessage(payload)
 	if err != nil || message.From.GetNode() != from {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,8 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 // No client reads a follower's tables, and no compaction those without garbage. The store therefore
@@ -29,10 +32,26 @@ type scrubState struct {
 	shardID   identity.ShardID
 	position  lsm.ScrubPosition
 	isRunning bool
+	// suspectID is a shard with a failed read. It is read next, without pacing.
+	suspectID identity.ShardID
 	// failureCount counts the failed attempts at position.
 	failureCount int
 	// nextTime paces the steps, so that all tables take Budgets.ScrubPeriod.
 	nextTime time.Duration
+}
+
+// ReportStorageError reports the failure of a background read of machine. Corruption starts a rebuild.
+// After an I/O error, the scrub reads the shard at once, and decides whether the error persists.
+func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
+	local, state := store.shardsByID[machine.GetState().Descriptor.GetShardID()], &store.maintenance.scrub
+	switch {
+	case local == nil || local.replica == nil || local.replica.GetMachine() != machine:
+	case !errors.Is(err, table.ErrUnreadable):
+		store.handleStorageError(local.replica, err)
+	default:
+		store.options.Logger.Error("cannot read a table", "shard", local.id, "error", err)
+		state.suspectID = cmp.Or(state.suspectID, local.id)
+	}
 }
 
 // listScrubbedShards returns the sorted shards that have tables, and a peer to rebuild them from.
@@ -49,10 +68,16 @@ func (store *Store) listScrubbedShards() (ids []identity.ShardID) {
 // startScrub starts the next step if it is due.
 func (store *Store) startScrub(now time.Duration) {
 	state, period, tableBytes := &store.maintenance.scrub, store.options.Budgets.ScrubPeriod, store.maintenance.compactions.tableBytes
-	if state.isRunning || now < state.nextTime || tableBytes == 0 {
+	isUrgent := state.suspectID != 0 && state.failureCount == 0
+	if state.isRunning || now < state.nextTime && !isUrgent || tableBytes == 0 {
 		return
 	}
 	ids := store.listScrubbedShards()
+	if !slices.Contains(ids, state.suspectID) {
+		state.suspectID = 0
+	} else if isUrgent && state.shardID != state.suspectID {
+		state.shardID, state.position = state.suspectID, lsm.ScrubPosition{}
+	}
 	if len(ids) == 0 {
 		return
 	}
@@ -83,6 +108,9 @@ func (store *Store) startScrub(now time.Duration) {
 		state.position, state.failureCount = position, 0
 		state.nextTime = now + time.Duration(min(float64(period)*float64(storedBytes)/float64(tableBytes), float64(maxScrubPause)))
 		if isDone || err != nil {
+			if state.suspectID == state.shardID {
+				state.suspectID = 0
+			}
 			state.shardID, state.position = state.shardID+1, lsm.ScrubPosition{}
 		}
 	})

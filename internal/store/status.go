@@ -32,6 +32,8 @@ type Stats struct {
 	ScrubbedBytes uint64
 
 	DiskTotalBytes, DiskAvailableBytes uint64
+	// IsDiskFull is set while the node refuses puts and new replicas.
+	IsDiskFull bool
 }
 
 // ListReplicas returns the running replicas: the directory's first, then in key order.
@@ -78,6 +80,7 @@ func (store *Store) GetStats() Stats {
 	stats := store.stats
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
 	stats.PageCache = store.pageCache.GetStats()
+	stats.IsDiskFull = store.maintenance.isDiskFull
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
 	return stats
 }

@@ -131,7 +131,7 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.log, err = raftlog.Open(raftlog.Options{
-		FS: options.FS, Directory: filepath.Join(options.DataDirectory, "log"), Loop: options.Loop, Executor: options.Executor,
+		FS: options.FS, Directory: filepath.Join(options.DataDirectory, logDirectoryName), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		MustExist: len(recovered) > 0, OnDataLoss: store.recordNodeLoss,

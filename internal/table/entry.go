@@ -13,6 +13,9 @@ import (
 // ErrCorruption matches the errors that report a damaged or missing file.
 var ErrCorruption = errors.New("stored data is corrupt")
 
+// ErrUnreadable matches the errors of a read that the file system failed.
+var ErrUnreadable = errors.New("unreadable")
+
 // Entry is one version of a key.
 type Entry struct {
 	Key, Value []byte

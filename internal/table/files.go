@@ -135,7 +135,7 @@ func (cache *fileCache) readAt(number Number, destination []byte, offset int64) 
 	case errors.Is(err, io.EOF):
 		return makeCorruptionError(number, "file ends within the %d bytes at offset %d", len(destination), offset)
 	default:
-		return fmt.Errorf("read table %d at offset %d: %w", number, offset, err)
+		return fmt.Errorf("read table %d at offset %d: %w: %w", number, offset, ErrUnreadable, err)
 	}
 }
 
@@ -153,6 +153,12 @@ func (cache *fileCache) getSize(number Number) (int64, error) {
 	}
 	defer cache.releaseFile(file)
 	return file.GetSize()
+}
+
+// VerifyMetadata reads again the parts of the file that an open table keeps in memory.
+func (table *Table) VerifyMetadata() error {
+	_, err := table.store.OpenTable(table.Number)
+	return err
 }
 
 func makeCorruptionError(number Number, format string, arguments ...any) error {

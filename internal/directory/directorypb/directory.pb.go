@@ -913,8 +913,10 @@ type NodeSummary struct {
 	RequestRate        float64 `protobuf:"fixed64,5,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	DiskTotalBytes     uint64  `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	DiskAvailableBytes uint64  `protobuf:"varint,7,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	CanLead            bool    `protobuf:"varint,8,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
-	IsDraining         bool    `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// The node refuses new replicas.
+	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	CanLead    bool `protobuf:"varint,8,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	IsDraining bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The replicas that neither vote nor answer until they have caught up.
 	UnverifiedShardIds []uint64 `protobuf:"varint,10,rep,packed,name=unverified_shard_ids,json=unverifiedShardIds,proto3" json:"unverified_shard_ids,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -998,6 +1000,13 @@ func (x *NodeSummary) GetDiskAvailableBytes() uint64 {
 		return x.DiskAvailableBytes
 	}
 	return 0
+}
+
+func (x *NodeSummary) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
 }
 
 func (x *NodeSummary) GetCanLead() bool {
@@ -2391,7 +2400,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xf1\x02\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\x93\x03\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -2399,7 +2408,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12!\n" +
 	"\frequest_rate\x18\x05 \x01(\x01R\vrequestRate\x12(\n" +
 	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x120\n" +
-	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12\x19\n" +
+	"\x14disk_available_bytes\x18\a \x01(\x04R\x12diskAvailableBytes\x12 \n" +
+	"\fis_disk_full\x18\x14 \x01(\bR\n" +
+	"isDiskFull\x12\x19\n" +
 	"\bcan_lead\x18\b \x01(\bR\acanLead\x12\x1f\n" +
 	"\vis_draining\x18\t \x01(\bR\n" +
 	"isDraining\x120\n" +

@@ -2,9 +2,11 @@
 package shardpb
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -76,12 +78,19 @@ func (prepared *PreparedWrite) GetRequestID() tombstone.RequestID {
 	return ConvertRequestID(prepared.GetPart().GetId())
 }
 
-// Overlaps reports whether the part writes any key of span.
+// SortPart replaces the part by a copy whose mutations are in key order, and returns prepared.
+func (prepared *PreparedWrite) SortPart() *PreparedWrite {
+	prepared.Part = ClipWrite(prepared.Part, keyspan.Span{})
+	slices.SortFunc(prepared.Part.GetMutations(), func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
+	return prepared
+}
+
+// Overlaps reports whether the part, which SortPart has sorted, writes any key of span.
 func (prepared *PreparedWrite) Overlaps(span keyspan.Span) bool {
-	for _, mutation := range prepared.GetPart().GetMutations() {
-		if span.ContainsKey(mutation.Key) {
-			return true
-		}
+	mutations := prepared.GetPart().GetMutations()
+	index, _ := slices.BinarySearchFunc(mutations, span.Start, func(next *pb.Mutation, key []byte) int { return bytes.Compare(next.Key, key) })
+	if index < len(mutations) && span.EndsAfter(mutations[index].Key) {
+		return true
 	}
 	for _, deleted := range prepared.GetPart().GetRangeDeletes() {
 		if span.Overlaps(deleted.GetKeySpan()) {
