@@ -87,7 +87,7 @@ func (demo *demo) runSteps(ctx context.Context, directory string) (err error) {
 	}
 	defer func() { err = errors.Join(err, demo.cluster.Kill(), demo.cluster.RemoveWitnesses()) }()
 	demo.endpoints, demo.certsDirectory = demo.cluster.GetEndpoints(), ""
-	database, err := demo.openWorkloadDatabase(ctx)
+	database, err := demo.openWorkloadDatabase(ctx, 1)
 	if err != nil {
 		return err
 	}

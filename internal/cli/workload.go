@@ -11,7 +11,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
@@ -26,12 +25,6 @@ func init() {
 	})
 }
 
-// addPopulationFlags adds the flags that determine how traffic is spread over the keys.
-func addPopulationFlags(flags *pflag.FlagSet, config *workload.Config) {
-	flags.IntVar(&config.TenantCount, "tenants", config.TenantCount, "the number of tenants, with about 8 channels each")
-	flags.Float64Var(&config.HotChannelShare, "hot-channel-share", 0, "give one channel this share of the traffic, such as 0.15 (default: at most 0.005)")
-}
-
 func newWorkloadRunCommand(app *app) *cobra.Command {
 	config := workload.NewConfig()
 	schedule := workload.Schedule{Duration: time.Minute, OnProgress: app.printWorkloadProgress}
@@ -39,7 +32,7 @@ func newWorkloadRunCommand(app *app) *cobra.Command {
 		app.printProgress("reading the checked tenants back, for at most %v", workload.MaxReadBackTime)
 	}
 	valueBytes := sizeFlag(config.ValueBytes)
-	var shardCount int
+	var shardCount, clientCount int
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Write messages, read history and purge, then report speed and correctness",
@@ -57,7 +50,10 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 			if schedule.Duration <= 0 {
 				return newInputError("--duration is 0, expected a positive duration")
 			}
-			database, err := app.openWorkloadDatabase(command.Context())
+			if clientCount < 1 || clientCount > maxWorkloadClientCount {
+				return newInputError("--clients is %d, expected 1 to %d", clientCount, maxWorkloadClientCount)
+			}
+			database, err := app.openWorkloadDatabase(command.Context(), clientCount)
 			if err != nil {
 				return err
 			}
@@ -77,19 +73,13 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&config.Profile, "profile", config.Profile, "messaging, or ingest for the same without reads")
-	flags.Float64Var(&config.Rate, "rate", 0, "the offered load in rows per second (default: as fast as the cluster answers)")
+	config.AddTrafficFlags(flags)
+	flags.IntVar(&clientCount, "clients", 1, "spread the calls over this many clients, each with its own connections")
 	flags.Var((*durationFlag)(&schedule.Duration), "duration", "the measured time")
 	flags.Var((*durationFlag)(&schedule.WarmUp), "warm-up", "the time under load before the measurement")
-	flags.Uint64Var(&config.Seed, "seed", config.Seed, "selects the sequence of calls")
-	addPopulationFlags(flags, &config)
 	flags.Var((*durationFlag)(&config.Retention), "retention", "expiry removes the rows older than this")
 	flags.IntVar(&shardCount, "shards", 0, "first split the workload's keys into this many shards (default: 10, if they are in one shard)")
-	flags.IntVar(&config.Concurrency, "concurrency", 0, "the most calls in flight (default: 2048, or 131072 with --rate)")
 	flags.Var(&valueBytes, "value-size", "the mean size of a message")
-	flags.Float64Var(&config.ReadsPerWrite, "reads-per-write", config.ReadsPerWrite, "the 50-row reads per message")
-	flags.Float64Var(&config.CrossShardShare, "cross-shard-share", config.CrossShardShare, "the share of messages that also put a row on another shard")
-	flags.IntVar(&config.RowsPerRangeDelete, "rows-per-range-delete", config.RowsPerRangeDelete, "the rows between range deletes; 0 sends none")
 	flags.BoolVar(&config.HasConditionalEdits, "conditional-edits", false, "give each edit a precondition")
 	flags.IntVar(&config.GeneratorCount, "generator-count", config.GeneratorCount, "the number of concurrent runs that divide the tenants")
 	flags.IntVar(&config.GeneratorIndex, "generator-index", 0, "this run's index among them, from 0")
@@ -99,7 +89,7 @@ and leaves its rows in place. Concurrent runs need different values of --generat
 	return command
 }
 
-func (app *app) openWorkloadDatabase(ctx context.Context) (*workload.ClusterDatabase, error) {
+func (app *app) openWorkloadDatabase(ctx context.Context, clientCount int) (*workload.ClusterDatabase, error) {
 	cluster, err := app.dialClient(ctx)
 	if err != nil {
 		return nil, err
@@ -108,7 +98,14 @@ func (app *app) openWorkloadDatabase(ctx context.Context) (*workload.ClusterData
 	if err != nil {
 		return nil, err
 	}
-	return workload.NewClusterDatabase(cluster, connection), nil
+	database := workload.NewClusterDatabase(cluster, connection)
+	for range clientCount - 1 {
+		if cluster, err = app.dialClient(ctx); err != nil {
+			return nil, err
+		}
+		database.AddClient(cluster)
+	}
+	return database, nil
 }
 
 // splitForWorkload creates shardCount shards with equal traffic; zero selects the default.
@@ -158,14 +155,15 @@ func printWorkloadReport(writer io.Writer, report *workload.Report) {
 		fmt.Fprintf(writer, "%s\t%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\n", latency.Operation, humanize.Comma(latency.Count),
 			latency.ErrorCount, latency.P50Ms, latency.P99Ms, latency.P999Ms, latency.MaxMs)
 	}
-	fmt.Fprintf(writer, "\nThroughput:\t%s rows/s for %.1f s\n", formatRate(report.RowsPerSecond), report.Seconds)
-	fmt.Fprintf(writer, "Server CPU:\t%.2f cores, %.1f µs per row, %s rows/s per core\n",
-		report.ServerCores, report.CPUMicrosecondsPerRow, formatRate(report.RowsPerCoreSecond))
+	fmt.Fprintf(writer, "\nThroughput:\t%s rows/s and %s calls/s for %.1f s\n",
+		formatRate(report.RowsPerSecond), formatRate(report.CallsPerSecond), report.Seconds)
+	fmt.Fprintf(writer, "Server CPU:\t%.2f cores, %.1f µs per row, %.1f µs per call, %s rows/s per core\n",
+		report.ServerCores, report.CPUMicrosecondsPerRow, report.CPUMicrosecondsPerCall, formatRate(report.RowsPerCoreSecond))
 	fmt.Fprintf(writer, "Longest write:\t%.1f ms\n", report.LongestWriteMs)
 	if report.GetLatency("read").Count > 0 {
 		note := ""
 		if report.RowsPerRead < workload.MinWarmRowsPerRead {
-			note = fmt.Sprintf(" (a benchmark needs %d: raise --warm-up, or lower --tenants)", workload.MinWarmRowsPerRead)
+			note = fmt.Sprintf(" (a benchmark of 50-row pages needs %d: raise --warm-up, or lower --tenants)", workload.MinWarmRowsPerRead)
 		}
 		fmt.Fprintf(writer, "Rows per read:\t%.1f%s\n", report.RowsPerRead, note)
 	}
@@ -218,12 +216,14 @@ func newWorkloadSplitKeysCommand(app *app) *cobra.Command {
 			})
 		},
 	}
-	addPopulationFlags(command.Flags(), &config)
+	config.AddPopulationFlags(command.Flags())
 	command.Flags().IntVar(&shardCount, "shards", defaultWorkloadShardCount, "the number of shards")
 	return command
 }
 
 const defaultWorkloadShardCount, maxWorkloadShardCount = 10, 100_000
+
+const maxWorkloadClientCount = 10_000
 
 func validateShardCount(shardCount int) error {
 	if shardCount < 1 || shardCount > maxWorkloadShardCount {

@@ -20,8 +20,11 @@ func TestWorkloadRunReportsAndChecks(t *testing.T) {
 	cluster := localtest.StartCluster(t, local.Options{})
 	runner := newCommandRunner(t, cluster)
 	arguments := []string{"workload", "run", "--rate=500", "--duration=2s", "--tenants=20", "--rows-per-range-delete=50"}
-	report := runJSON[map[string]any](runner, append(arguments, "--shards=3")...)
-	for _, field := range []string{"rows_per_second", "rows_per_core_second", "write_p99_ms", "read_p99_ms", "longest_write_ms"} {
+	report := runJSON[map[string]any](runner, append(arguments, "--shards=3", "--clients=3", "--get-share=0.3", "--page-rows=5",
+		"--older-page-share=0.5", "--key-padding=100", "--small-range-delete-share=0.5")...)
+	for _, field := range []string{
+		"rows_per_second", "cpu_microseconds_per_call", "rows_per_core_second", "write_p99_ms", "read_p99_ms", "longest_write_ms",
+	} {
 		require.Positive(t, report[field], field)
 	}
 	require.Equal(t, 0.0, report["violation_count"])
@@ -50,6 +53,11 @@ func TestWorkloadRefusesBadFlags(t *testing.T) {
 		"--duration=0s":       "--duration is 0",
 		"--value-size=5MiB":   "value size is 5242880",
 		"--generator-index=1": "generator index is 1",
+		"--clients=0":         "--clients is 0",
+		"--callers=-1":        "caller count is -1",
+		"--page-rows=0":       "page row count is 0",
+		"--burst-factor=5":    "burst factor is 5 and rate is 0",
+		"--burst-period=0s":   "burst period 0s",
 		"--shards=-2":         "--shards is -2",
 	} {
 		require.Contains(t, runner.requireExit(exitInvalidInput, "workload", "run", flag).stderr, expected)

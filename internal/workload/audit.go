@@ -50,12 +50,8 @@ func (runner *Runner) auditKey(ctx context.Context, owner *tenant, key []byte, o
 	result, err := WaitForResult(func(done func(client.GetResult, error)) {
 		runner.database.StartGet(ctx, key, client.ReadOptions{Timestamp: options.Timestamp, ReplicaNodeID: options.ReplicaNodeID}, done)
 	})
-	page := client.Page{ReadTimestamp: result.ReadTimestamp}
-	if result.Found {
-		page.Rows = []client.Row{result.Row}
-	}
 	if recorded.element != nil {
-		runner.recorder.endRead(recorded, page, err)
+		runner.recorder.endRead(recorded, convertToPage(result), err)
 	}
 }
 
@@ -85,7 +81,7 @@ func (runner *Runner) runAudits(ctx context.Context) {
 
 		// The span runs from the channel's newest messages to either end of the tenant.
 		owner := runner.population.getTenant(target)
-		key := appendRowKey(nil, target, kindMessage, target.lastSequence.Load())
+		key := runner.config.appendRowKey(nil, target, kindMessage, target.lastSequence.Load())
 		span := newTupleSpan(owner.key)
 		options := client.ScanOptions{Limit: auditPageRowCount, Reverse: random.IntN(2) == 0}
 		if options.Reverse {

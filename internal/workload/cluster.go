@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -23,7 +24,7 @@ const (
 
 // ClusterDatabase is the Database of a Tidemark cluster.
 type ClusterDatabase struct {
-	client  *client.Client
+	clients []*client.Client
 	admin   pb.AdminClient
 	batches sync.Pool
 
@@ -39,9 +40,18 @@ type ClusterDatabase struct {
 // NewClusterDatabase sends calls through clusterClient, and status requests over connection.
 func NewClusterDatabase(clusterClient *client.Client, connection grpc.ClientConnInterface) *ClusterDatabase {
 	return &ClusterDatabase{
-		client: clusterClient, admin: pb.NewAdminClient(connection), cpuTimes: map[uint64]time.Duration{},
+		clients: []*client.Client{clusterClient}, admin: pb.NewAdminClient(connection), cpuTimes: map[uint64]time.Duration{},
 		batches: sync.Pool{New: func() any { return &client.Batch{} }},
 	}
+}
+
+// AddClient adds a client of the same cluster, before the first call. Each call uses a random client.
+func (database *ClusterDatabase) AddClient(clusterClient *client.Client) {
+	database.clients = append(database.clients, clusterClient)
+}
+
+func (database *ClusterDatabase) drawClient() *client.Client {
+	return database.clients[rand.IntN(len(database.clients))]
 }
 
 // StartWrite implements Database.
@@ -66,26 +76,26 @@ func (database *ClusterDatabase) StartWrite(ctx context.Context, write *Write, d
 	if write.IfTimestamp != 0 {
 		batch.RequireTimestamp(write.Mutations[0].Key, write.IfTimestamp)
 	}
-	database.client.WriteAsync(ctx, batch, done)
+	database.drawClient().WriteAsync(ctx, batch, done)
 	batch.Reset()
 	database.batches.Put(batch)
 }
 
 // StartGet implements Database.
 func (database *ClusterDatabase) StartGet(ctx context.Context, key []byte, options client.ReadOptions, done func(client.GetResult, error)) {
-	database.client.GetAsync(ctx, key, options, done)
+	database.drawClient().GetAsync(ctx, key, options, done)
 }
 
 // StartScan implements Database.
 func (database *ClusterDatabase) StartScan(ctx context.Context, span client.Span, options client.ScanOptions, done func(client.Page, error)) {
-	database.client.ScanPageAsync(ctx, span, options, done)
+	database.drawClient().ScanPageAsync(ctx, span, options, done)
 }
 
 // ListReplicas implements Database. It returns the voters, from routes that may be outdated.
 func (database *ClusterDatabase) ListReplicas(ctx context.Context, span client.Span) []uint32 {
 	database.routeMutex.Lock()
 	if time.Since(database.routeTime) > maxRouteAge+time.Duration(len(database.routes))*routeAgePerShard {
-		if response, err := database.client.GetRoutes(ctx); err == nil {
+		if response, err := database.drawClient().GetRoutes(ctx); err == nil {
 			database.routes, database.routeTime = response.Routes, time.Now()
 		}
 	}

@@ -25,16 +25,20 @@ const (
 	maxTenantCount = 1_000_000
 	maxValueBytes  = 4 << 20
 	maxConcurrency = 1 << 20
+	maxCallerCount = 1024
 )
 
 // Config describes a run. Start from NewConfig.
 type Config struct {
+	Shape
 	Profile string
 	Seed    uint64
 	// Rate is the offered load in rows per second. Zero keeps Concurrency calls in flight instead.
 	Rate float64
 	// Concurrency limits the calls in flight. Zero selects a default that depends on Rate.
 	Concurrency int
+	// CallerCount, if positive, replaces Concurrency: that many goroutines each wait for one call at a time.
+	CallerCount int
 	TenantCount int
 	// GeneratorIndex selects one of GeneratorCount disjoint sets of tenants with similar traffic.
 	GeneratorIndex, GeneratorCount int
@@ -78,6 +82,7 @@ type Config struct {
 // NewConfig returns the messaging profile, saturating.
 func NewConfig() Config {
 	return Config{
+		Shape:              newMessagingShape(),
 		Profile:            ProfileMessaging,
 		Seed:               1,
 		TenantCount:        60_000,
@@ -104,14 +109,21 @@ func checkRange[Number int | float64](name string, value, low, high Number) erro
 
 // Validate returns an error that names each invalid parameter.
 func (config Config) Validate() error {
-	var profileError, retentionError error
+	var profileError, retentionError, callerError, burstError error
 	if config.Profile != ProfileMessaging && config.Profile != ProfileIngest {
 		profileError = fmt.Errorf("profile is %q, expected %s or %s", config.Profile, ProfileMessaging, ProfileIngest)
 	}
 	if config.Retention <= 0 || config.Retention > 5*365*24*time.Hour {
 		retentionError = fmt.Errorf("retention is %v, expected a positive duration of at most 5 years", config.Retention)
 	}
-	return errors.Join(profileError, retentionError,
+	if config.CallerCount > 0 && config.Concurrency > 0 {
+		callerError = fmt.Errorf("caller count is %d and concurrency is %d, expected only one of them", config.CallerCount, config.Concurrency)
+	}
+	if config.BurstFactor > 1 && config.Rate == 0 {
+		burstError = fmt.Errorf("burst factor is %v and rate is 0, expected a positive rate", config.BurstFactor)
+	}
+	return errors.Join(profileError, retentionError, callerError, burstError, config.validateShape(),
+		checkRange("caller count", config.CallerCount, 0, maxCallerCount),
 		checkRange("rate", config.Rate, 0, 1e8),
 		checkRange("concurrency", config.Concurrency, 0, maxConcurrency),
 		checkRange("tenant count", config.TenantCount, 1, maxTenantCount),
@@ -131,6 +143,8 @@ func (config Config) Validate() error {
 func (config Config) getConcurrency() int {
 	const saturatingConcurrency, openLoopConcurrency, maxBytesInFlight = 2048, 131_072, 128 << 20
 	switch {
+	case config.CallerCount > 0:
+		return config.CallerCount
 	case config.Concurrency > 0:
 		return config.Concurrency
 	case config.Rate > 0:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/client"
-	"github.com/wilvane/tidemark/tuple"
 )
 
 // operation is a type of call.
@@ -23,9 +22,10 @@ const (
 var operationNames = [operationCount]string{"message", "edit", "delete", "range_delete", "read"}
 
 const (
-	pageRowCount = 50
 	// recentMessageCount is how far back edits, point deletes and trims reach.
 	recentMessageCount = 200
+	// maxSmallRangeMessageCount is the most messages that a small range delete covers.
+	maxSmallRangeMessageCount = 20
 
 	editsPerMessage   = 0.07
 	deletesPerMessage = 0.04
@@ -43,6 +43,9 @@ type operationMix struct {
 func newOperationMix(config Config) operationMix {
 	var mix operationMix
 	rowCount := 2 + config.CrossShardShare + editsPerMessage
+	if config.HasOneRowCalls {
+		rowCount = 1 + editsPerMessage
+	}
 	mix.weights[operationMessage], mix.weights[operationEdit], mix.weights[operationDelete] = 1, editsPerMessage, deletesPerMessage
 	if config.RowsPerRangeDelete > 0 {
 		mix.weights[operationRangeDelete] = rowCount / float64(config.RowsPerRangeDelete)
@@ -71,11 +74,12 @@ type request struct {
 	tenant    *tenant
 	// distantTenant is set if the last mutation is in another tenant.
 	distantTenant *tenant
-	// channel and sequence identify the message of operationMessage.
+	// channel and sequence identify the message of operationMessage. operationRead also sets channel.
 	channel  *channel
 	sequence uint64
 	rowCount int
 	write    Write
+	readType readType
 	readSpan client.Span
 }
 
@@ -124,15 +128,19 @@ func (generator *generator) generateRequest() *request {
 		}
 		generator.addPut(target, kindMessage, sequence, drawMessageSize(generator.random, generator.config.ValueBytes))
 	case operationDelete:
-		key := generator.keepBytes(appendRowKey(generator.buffer, target, kindMessage, generator.drawRecentSequence(target)))
+		key := generator.keepBytes(generator.config.appendRowKey(generator.buffer, target, kindMessage, generator.drawRecentSequence(target)))
 		generator.request.write.Mutations = append(generator.request.write.Mutations, Mutation{Key: key, IsDelete: true})
 	case operationRangeDelete:
 		generator.generateRangeDelete(target)
 	default:
-		generator.request.readSpan.Start = generator.keepBytes(appendKindKey(generator.buffer, target, kindMessage))
-		generator.request.readSpan.End = generator.keepBytes(appendKindKey(generator.buffer, target, kindMessage+1))
+		generator.generateRead(target)
 	}
 	return &generator.request
+}
+
+// drawChance returns true with probability. Zero draws no number, so an unused option does not change a seed's requests.
+func (generator *generator) drawChance(probability float64) bool {
+	return probability > 0 && generator.random.Float64() < probability
 }
 
 // keepBytes takes the buffer after an append, and returns the appended part.
@@ -143,8 +151,8 @@ func (generator *generator) keepBytes(extended []byte) []byte {
 }
 
 func (generator *generator) addPut(target *channel, kind, sequence uint64, valueBytes int) {
-	key := generator.keepBytes(appendRowKey(generator.buffer, target, kind, sequence))
-	value := generator.keepBytes(appendValue(generator.buffer, generator.random, generator.nextWriteID, valueBytes))
+	key := generator.keepBytes(generator.config.appendRowKey(generator.buffer, target, kind, sequence))
+	value := generator.keepBytes(generator.config.appendValue(generator.buffer, generator.random, generator.nextWriteID, valueBytes))
 	generator.request.write.Mutations = append(generator.request.write.Mutations, Mutation{Key: key, Value: value})
 	generator.request.rowCount++
 	if owner := generator.population.getTenant(target); !owner.isWritten.Load() {
@@ -162,6 +170,9 @@ func (generator *generator) generateMessage(target *channel) {
 	request := &generator.request
 	request.channel, request.sequence = target, generator.firstSequence+uint64(target.messageCount.Add(1))
 	generator.addPut(target, kindMessage, request.sequence, drawMessageSize(generator.random, generator.config.ValueBytes))
+	if generator.config.HasOneRowCalls {
+		return
+	}
 	generator.addPut(target, kindIndex, generator.random.Uint64(), indexValueBytes)
 	if generator.random.Float64() < generator.config.CrossShardShare {
 		request.distantTenant = request.tenant.distant
@@ -172,11 +183,16 @@ func (generator *generator) generateMessage(target *channel) {
 func (generator *generator) generateRangeDelete(target *channel) {
 	request := &generator.request
 	choice, isTie := generator.random.Float64(), generator.random.Float64() < generator.config.TieShare
-	if isTie && choice >= expiryShare {
+	isSmall := generator.drawChance(generator.config.SmallRangeDeleteShare)
+	if isTie && (isSmall || choice >= expiryShare) {
 		request.write.Cutoff = client.Timestamp(target.lastCommit.Load())
 	}
 	var span client.Span
 	switch {
+	case isSmall:
+		position := generator.config.getMessagePosition(generator.drawRecentSequence(target))
+		span.Start = appendPositionKey(nil, target, kindMessage, position)
+		span.End = appendPositionKey(nil, target, kindMessage, position+1+generator.random.Uint64N(maxSmallRangeMessageCount))
 	case choice < expiryShare:
 		tenants := generator.population.ownTenants
 		request.tenant = tenants[generator.nextExpiry%uint64(len(tenants))]
@@ -189,7 +205,7 @@ func (generator *generator) generateRangeDelete(target *channel) {
 			lastSequence = target.lastSequence.Load()
 		}
 		span.Start = appendKindKey(nil, target, kindMessage)
-		span.End = tuple.AppendUint(appendKindKey(nil, target, kindMessage), lastSequence+1)
+		span.End = appendPositionKey(nil, target, kindMessage, generator.config.getMessagePosition(lastSequence)+1)
 	case choice < channelPurgeShare:
 		span = newTupleSpan(appendChannelKey(nil, target))
 	default:

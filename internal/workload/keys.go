@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -8,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/tuple"
@@ -60,9 +63,34 @@ func appendKindKey(key []byte, target *channel, kind uint64) []byte {
 	return tuple.AppendUint(appendChannelKey(key, target), kind)
 }
 
-func appendRowKey(key []byte, target *channel, kind, sequence uint64) []byte {
-	return tuple.AppendUint(appendKindKey(key, target, kind), sequence)
+func appendPositionKey(key []byte, target *channel, kind, position uint64) []byte {
+	return tuple.AppendUint(appendKindKey(key, target, kind), position)
 }
+
+// getMessagePosition returns the key element that orders a message in its channel. It fits an int64.
+func (shape *Shape) getMessagePosition(sequence uint64) uint64 {
+	if shape.HasRandomKeys {
+		return rand.NewPCG(sequence, sequence).Uint64() >> 1
+	}
+	return sequence
+}
+
+func (shape *Shape) appendRowKey(key []byte, target *channel, kind, sequence uint64) []byte {
+	position := sequence
+	if kind == kindMessage {
+		position = shape.getMessagePosition(sequence)
+	}
+	key = appendPositionKey(key, target, kind, position)
+	if shape.KeyPaddingBytes == 0 {
+		return key
+	}
+	source := getRandomText()
+	offset := rand.NewPCG(xxhash.Sum64(target.key[:]), sequence).Uint64() % uint64(len(source)-shape.KeyPaddingBytes)
+	return tuple.AppendString(key, source[offset:][:shape.KeyPaddingBytes])
+}
+
+// getRandomText returns the source of key padding.
+var getRandomText = sync.OnceValue(func() string { return base64.RawURLEncoding.EncodeToString(getRandomBytes()) })
 
 // getRandomBytes returns the source of value contents. It is large enough that two values in one
 // table block rarely share a substring.
@@ -77,9 +105,9 @@ func drawMessageSize(random *rand.Rand, meanBytes int) int {
 	return max(writeIDBytes, int(min(size+0.5, maxValueBytes)))
 }
 
-// appendValue appends size bytes: writeID, then random chunks that each occur twice, so that the
-// value compresses about 2:1.
-func appendValue(value []byte, random *rand.Rand, writeID uint64, size int) []byte {
+// appendValue appends size bytes: writeID, then random chunks. Unless HasIncompressibleValues is set,
+// each occurs twice, so that the value compresses about 2:1.
+func (shape *Shape) appendValue(value []byte, random *rand.Rand, writeID uint64, size int) []byte {
 	const maxChunkBytes = 512
 	source := getRandomBytes()
 	end := len(value) + size
@@ -87,7 +115,9 @@ func appendValue(value []byte, random *rand.Rand, writeID uint64, size int) []by
 	for len(value) < end {
 		chunkBytes := min((end-len(value)+1)/2, maxChunkBytes)
 		chunk := source[random.IntN(len(source)-maxChunkBytes):][:chunkBytes]
-		value = append(append(value, chunk...), chunk...)
+		if value = append(value, chunk...); !shape.HasIncompressibleValues {
+			value = append(value, chunk...)
+		}
 	}
 	return value[:end]
 }

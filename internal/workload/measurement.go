@@ -28,10 +28,13 @@ type Measurement struct {
 	// RowCount counts the acknowledged puts.
 	RowCount      int64   `json:"row_count"`
 	RowsPerSecond float64 `json:"rows_per_second"`
+	// CallsPerSecond counts the reads and writes that did not fail.
+	CallsPerSecond float64 `json:"calls_per_second"`
 	// The CPU figures are zero unless the window measured CPU time.
-	RowsPerCoreSecond     float64 `json:"rows_per_core_second"`
-	CPUMicrosecondsPerRow float64 `json:"cpu_microseconds_per_row"`
-	ServerCores           float64 `json:"server_cores"`
+	RowsPerCoreSecond      float64 `json:"rows_per_core_second"`
+	CPUMicrosecondsPerRow  float64 `json:"cpu_microseconds_per_row"`
+	CPUMicrosecondsPerCall float64 `json:"cpu_microseconds_per_call"`
+	ServerCores            float64 `json:"server_cores"`
 	// The write percentiles cover messages, edits and point deletes.
 	WriteP50Ms float64 `json:"write_p50_ms"`
 	WriteP99Ms float64 `json:"write_p99_ms"`
@@ -144,12 +147,16 @@ func (counters *counters) summarizeCalls(elapsed, cpuTime time.Duration) Measure
 	if counters.lastError != nil {
 		result.LastError = counters.lastError.Error()
 	}
+	var callCount float64
 	for index, histogram := range counters.latencies {
 		latency := summarizeHistogram(histogram)
 		latency.Operation, latency.ErrorCount = operationNames[index], counters.errorCounts[index]
 		result.Operations = append(result.Operations, latency)
 		result.ErrorCount += latency.ErrorCount
+		callCount += float64(latency.Count - latency.ErrorCount)
 	}
+	result.CallsPerSecond = divideOrZero(callCount, elapsed.Seconds())
+	result.CPUMicrosecondsPerCall = divideOrZero(float64(cpuTime.Microseconds()), callCount)
 	pointWrites := newHistogram()
 	for _, histogram := range counters.latencies[:operationRangeDelete] {
 		pointWrites.Merge(histogram)

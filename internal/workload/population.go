@@ -34,6 +34,8 @@ type channel struct {
 	messageCount atomic.Uint32
 	// lastSequence and lastCommit describe a recently acknowledged message, or are zero.
 	lastSequence, lastCommit atomic.Uint64
+	// olderPagePosition is the exclusive end of the next older page, or zero if none is known.
+	olderPagePosition atomic.Uint64
 }
 
 // population is the tenants and their share of the traffic. It does not depend on the seed, so
@@ -78,12 +80,12 @@ func newPopulation(config Config) *population {
 		owner.checkRank = 1 + random.Uint32N(math.MaxUint32-1)
 		var harmonicSum float64
 		for index := range count {
-			harmonicSum += 1 / float64(index+1)
+			harmonicSum += 1 / math.Pow(float64(index+1), config.Skew)
 		}
 		for index := range count {
 			owner.channels[index].tenantNumber = uint32(number)
 			tuple.AppendUint(append(owner.channels[index].key[:0], owner.key...), uint64(index+1))
-			result.shares = append(result.shares, 1/(float64(ranks[number]+1)*float64(index+1)*harmonicSum))
+			result.shares = append(result.shares, 1/(math.Pow(float64((ranks[number]+1)*(index+1)), config.Skew)*harmonicSum))
 		}
 	}
 	capShares(result.shares, max(maxChannelShare, 1/float64(totalCount)))

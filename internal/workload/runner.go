@@ -58,12 +58,12 @@ func NewRunner(ctx context.Context, database Database, config Config) (*Runner, 
 	runner.recorder = newRecorder(&runner.config, runner.population, runner.startTime)
 
 	const rowsPerStreamSecond, maxSaturatingStreamCount = 60_000, 8
-	streamCount := int(math.Ceil(config.Rate / rowsPerStreamSecond))
+	streamCount := int(math.Ceil(config.Rate * config.BurstFactor / rowsPerStreamSecond))
 	if config.Rate == 0 {
 		streamCount = min(max(1, runtime.GOMAXPROCS(0)/4), maxSaturatingStreamCount)
 	}
 	concurrency := config.getConcurrency()
-	streamCount = min(streamCount, concurrency)
+	streamCount = min(max(streamCount, config.CallerCount), concurrency)
 	for index := range streamCount {
 		generator := newGenerator(&runner.config, runner.population, runner.startTime, index, streamCount)
 		runner.streams = append(runner.streams, &stream{

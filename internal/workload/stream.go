@@ -26,12 +26,14 @@ type stream struct {
 type call struct {
 	stream        *stream
 	operation     operation
+	readType      readType
 	scheduledTime time.Duration
 	rowCount      int
 	channel       *channel
 	sequence      uint64
 	recorded      recordedCall
 	onWrite       func(client.WriteResult, error)
+	onGet         func(client.GetResult, error)
 	onScan        func(client.Page, error)
 }
 
@@ -48,7 +50,7 @@ func (stream *stream) sendRequests(ctx context.Context) {
 			scheduledTime, previousRate = now, rate
 		}
 		if rate > 0 {
-			callsPerSecond := rate * stream.generator.mix.callsPerRow / float64(len(runner.streams))
+			callsPerSecond := rate * runner.config.getRateFactor(scheduledTime) * stream.generator.mix.callsPerRow / float64(len(runner.streams))
 			scheduledTime += time.Duration(stream.arrivals.ExpFloat64() / callsPerSecond * float64(time.Second))
 		}
 		for ; now < scheduledTime && ctx.Err() == nil; now = time.Since(runner.startTime) {
@@ -72,7 +74,7 @@ func (stream *stream) acquireCall() *call {
 	}
 	stream.callCount++
 	created := &call{stream: stream}
-	created.onWrite, created.onScan = created.finishWrite, created.finishScan
+	created.onWrite, created.onGet, created.onScan = created.finishWrite, created.finishGet, created.finishScan
 	return created
 }
 
@@ -89,11 +91,7 @@ func (call *call) sendRequest(request *request, scheduledTime time.Duration) {
 	call.operation, call.scheduledTime, call.rowCount = request.operation, scheduledTime, request.rowCount
 	call.channel, call.sequence = request.channel, request.sequence
 	if request.operation == operationRead {
-		options := client.ScanOptions{Limit: pageRowCount, Reverse: true, BorrowsRows: true}
-		if !runner.recorder.shedRead(request.tenant) {
-			call.recorded = runner.recorder.beginRead(request.tenant, request.readSpan, options)
-		}
-		runner.database.StartScan(runner.callContext, request.readSpan, options, call.onScan)
+		call.sendRead(request)
 		return
 	}
 	call.recorded = runner.recorder.beginWrite(request)
@@ -112,13 +110,6 @@ func (call *call) finishWrite(result client.WriteResult, err error) {
 		call.stream.runner.recorder.endWrite(call.recorded, result, err)
 	}
 	call.finishCall(call.rowCount, err)
-}
-
-func (call *call) finishScan(page client.Page, err error) {
-	if call.recorded.element != nil {
-		call.stream.runner.recorder.endRead(call.recorded, page, err)
-	}
-	call.finishCall(len(page.Rows), err)
 }
 
 func (call *call) finishCall(rowCount int, err error) {
