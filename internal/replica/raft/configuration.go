@@ -1,0 +1,88 @@
+package raft
+
+import "github.com/wilvane/tidemark/internal/identity"
+
+// VoterSets are the sets of voters that a member belongs to. A quorum is a majority of the old set and a
+// majority of the new one. They differ only in a joint configuration.
+type VoterSets uint8
+
+// The combinations of the two sets.
+const (
+	Learner  VoterSets = 0
+	OldVoter VoterSets = 1
+	NewVoter VoterSets = 2
+	Voter              = OldVoter | NewVoter
+)
+
+// Member is one replica of a configuration.
+type Member struct {
+	ID   identity.ReplicaID
+	Sets VoterSets
+}
+
+// SetConfiguration adopts the members of an applied entry, and invalidates every *Progress. A leader that is
+// no voter in them steps down.
+//
+// The quorums of consecutive configurations must intersect. A leader may propose a change only once it has applied
+// an entry of its term and every earlier change. No campaign then uses a configuration that is two changes behind.
+func (node *Node) SetConfiguration(members []Member) {
+	updated := make([]Progress, len(members))
+	for index, member := range members {
+		if existing := node.FindProgress(member.ID); existing != nil {
+			updated[index] = *existing
+		} else {
+			updated[index] = Progress{NextIndex: node.lastIndex + 1, isActive: true}
+		}
+		updated[index].Member = member
+	}
+	node.members = updated
+	switch {
+	case node.role != Leader:
+	case node.isVoter():
+		node.advanceCommit()
+	default:
+		node.becomeFollower(node.state.Term, 0)
+	}
+}
+
+// ListMembers returns a copy of the configuration.
+func (node *Node) ListMembers() []Member {
+	members := make([]Member, len(node.members))
+	for index := range members {
+		members[index] = node.members[index].Member
+	}
+	return members
+}
+
+// FindProgress returns the state of the member id, or nil. Only a leader maintains it. The caller must not change it.
+func (node *Node) FindProgress(id identity.ReplicaID) *Progress {
+	for index := range node.members {
+		if node.members[index].ID == id {
+			return &node.members[index]
+		}
+	}
+	return nil
+}
+
+func (node *Node) isVoter() bool {
+	self := node.FindProgress(node.id)
+	return self != nil && self.Sets != Learner
+}
+
+// hasQuorum reports whether the members that satisfy isCounted are a quorum.
+func (node *Node) hasQuorum(isCounted func(*Progress) bool) bool {
+	var oldMargin, newMargin int
+	for index := range node.members {
+		member, weight := &node.members[index], -1
+		if isCounted(member) {
+			weight = 1
+		}
+		if member.Sets&OldVoter != 0 {
+			oldMargin += weight
+		}
+		if member.Sets&NewVoter != 0 {
+			newMargin += weight
+		}
+	}
+	return oldMargin > 0 && newMargin > 0
+}
