@@ -48,11 +48,12 @@ CI runs 32,000.
 | A snapshot skips a logged split | `too few copies` | 228 of `lagging-splits` | About 4,500 |
 | A recovery candidate on an old disk counts votes for its earlier run | `two leaders` | 627 of `rollbacks` | About 7,800 |
 | A held append gets a later term's commit index | `late commit index` | Not found | |
-| An unverified replica keeps a dead leader | No progress | Not found | |
+| An unverified replica keeps a dead leader | No progress | 3,776th of `final-damage`, from seed 10,000 | Over 31,000: an earlier run from seed 1 found none |
 
 The held append needs a paused leader that receives, in one cycle and with no vote request between them, a lazy follower's rejection
 and the first appends of two later terms. `TestHeldAppendKeepsTheCommitIndexOfItsTerm` scripts that, and fails with the bug.
-`TestUnverifiedReplicaForgetsALeaderThatIsDown` fails with the last one. The repeated recovery term is found by replaying messages,
+`TestUnverifiedReplicaForgetsALeaderThatIsDown` fails with the last one, which CI's seeds cannot be relied on to find.
+The repeated recovery term is found by replaying messages,
 which the real transport never does, but which has the same effect as a delayed second nomination.
 
 ## Found
@@ -61,4 +62,5 @@ which the real transport never does, but which has the same effect as a delayed 
 - After most nodes stall for 10 s, a split vote delays the next campaign by 20 to 50 s, also once the stall is forgotten. Recorded as a known stall.
 - A replica that kept applying after a failed apply, and writes that expired after a clock error, both known, showed within 2,500 seeds.
 
-A seed took 75 ms of CPU before, and 90 to 120 ms after, on a loaded machine.
+A seed took 75 ms of CPU before, 90 ms with the invariants and the first profiles, and 165 ms (10,000 seeds) with all profiles,
+named purges, roles, holds and the new cutoff. The machine was heavily loaded.
