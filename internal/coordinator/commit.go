@@ -91,7 +91,10 @@ func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span
 	}
 	homeKey := commit.request.GetHomeKey()
 	buildCommand := func(span keyspan.Span) *shardpb.Command {
-		prepare := &shardpb.Prepare{Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End, PendingTimestamp: pending.Timestamp}
+		prepare := &shardpb.Prepare{
+			Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End, PendingTimestamp: pending.Timestamp,
+			ConflictsWithReusedId: true,
+		}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
 	commit.proposeOnShards(commit.beginStep(prepareTimeout), listKeysOutside(homeSpan), buildCommand, commit.decide)

@@ -106,6 +106,9 @@ func New(options Options) *Coordinator {
 		OnLeaderState:    coordinator.observeLeaderState,
 		OnLeadershipLost: coordinator.observeLeadershipLost,
 		OnPendingWrite:   coordinator.observePendingWrite,
+		OnUnverifiedRetry: func(write *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
+			options.Loop.Post(func() { coordinator.VerifyRetry(write, result, respond) })
+		},
 	})
 	return coordinator
 }

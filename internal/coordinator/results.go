@@ -15,7 +15,10 @@ type ResultHandler = func(result *pb.Response, failure *pb.Error)
 // FindResult reads the result of a write that has an ID, without sending it. It waits for a
 // cross-shard write that is in progress.
 func (coordinator *Coordinator) FindResult(write *pb.WriteRequest, done ResultHandler) {
-	fingerprint := shard.ComputeFingerprint(write)
+	coordinator.queryResult(write, shard.ComputeFingerprint(write), done)
+}
+
+func (coordinator *Coordinator) queryResult(write *pb.WriteRequest, fingerprint shard.Fingerprint, done ResultHandler) {
 	query := &coordinatorpb.ResultQuery{Id: write.Id, OperationHash: fingerprint.OperationHash, ValueHash: fingerprint.ValueHash}
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{FindResult: query}
@@ -27,6 +30,7 @@ func (coordinator *Coordinator) FindResult(write *pb.WriteRequest, done ResultHa
 }
 
 // CancelWrite aborts a write unless its home shard has logged it, and then reads its result, which is not nil.
+// The logged write may have other values.
 func (coordinator *Coordinator) CancelWrite(write *pb.WriteRequest, done ResultHandler) {
 	buildRequest := func(segment routing.Segment) *coordinatorpb.ShardRequest {
 		home := segment.Route.GetShard()
@@ -38,7 +42,7 @@ func (coordinator *Coordinator) CancelWrite(write *pb.WriteRequest, done ResultH
 		if response.Error != nil {
 			done(nil, response.Error)
 		} else {
-			coordinator.FindResult(write, done)
+			coordinator.queryResult(write, shard.Fingerprint{OperationHash: shard.ComputeFingerprint(write).OperationHash}, done)
 		}
 	}).start()
 }

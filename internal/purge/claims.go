@@ -35,10 +35,16 @@ func isSameID(left, right *pb.RequestId) bool {
 }
 
 // computeClaimFingerprint ignores the cutoff, which a rerun fixes anew, and the order of operations.
-func computeClaimFingerprint(write *pb.WriteRequest) []byte {
+// Only the claims of format version 1 include the values, whose erasure a claim outlives.
+func computeClaimFingerprint(write *pb.WriteRequest, includesValues bool) []byte {
 	mutations := slices.SortedFunc(slices.Values(write.Mutations), func(left, right *pb.Mutation) int {
 		return bytes.Compare(left.Key, right.Key)
 	})
+	if !includesValues {
+		for index, mutation := range mutations {
+			mutations[index] = &pb.Mutation{Key: mutation.Key, Delete: mutation.Delete}
+		}
+	}
 	canonical := &pb.WriteRequest{RangeDeletes: mergeSpans(write.RangeDeletes), Mutations: mutations, Precondition: write.Precondition}
 	hash := sha256.Sum256(mustMarshal(canonical))
 	return hash[:]

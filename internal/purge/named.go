@@ -41,7 +41,7 @@ type namedWrite struct {
 func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Responder) *namedWrite {
 	named := &namedWrite{service: service, write: write, name: write.Purge.Name, respond: respond}
 	named.proposed = &purgepb.Claim{
-		Fingerprint: computeClaimFingerprint(write), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
+		Fingerprint: computeClaimFingerprint(write, false), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
 		Id: service.deriveRequestID(write.Id),
 	}
 	if write.Cutoff == 0 {
@@ -92,6 +92,8 @@ func (named *namedWrite) runAttempt() {
 		named.service.options.Coordinator.FindResult(named.makeWrite(named.proposed), func(result *pb.Response, failure *pb.Error) {
 			switch {
 			case named.respondIfFailed(failure):
+			case result.GetWrite() != nil:
+				named.respondWithCommit(result.Write)
 			case result != nil && result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 				named.handleResult(result)
 			case named.answerFromName():
@@ -112,7 +114,8 @@ func (named *namedWrite) answerFromName() bool {
 	claim, receipt, proposed := named.claim, named.receipt, named.proposed
 	isSameSpan := func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }
 	switch {
-	case claim != nil && !bytes.Equal(claim.Fingerprint, proposed.Fingerprint),
+	case claim != nil && !bytes.Equal(claim.Fingerprint, proposed.Fingerprint) &&
+		!bytes.Equal(claim.Fingerprint, computeClaimFingerprint(named.write, true)),
 		receipt != nil && !slices.EqualFunc(receipt.Spans, mergeSpans(named.write.RangeDeletes), isSameSpan):
 		named.respondIfFailed(newInvalidError(
 			"the purge name %q already belongs to a write with other spans or operations; choose another name", named.name))
@@ -125,7 +128,7 @@ func (named *namedWrite) answerFromName() bool {
 		commit, cutoff := hlc.Timestamp(receipt.CommitTimestamp), hlc.Timestamp(receipt.Cutoff)
 		result := shardpb.NewWriteResponse(shardpb.ConvertRequestID(receipt.Id), commit, cutoff)
 		result.AlreadyRun = !isSameID(receipt.Id, proposed.Id)
-		named.respond(&pb.Response{Write: result})
+		named.respondWithCommit(result)
 	default:
 		return false
 	}
@@ -136,9 +139,27 @@ func (named *namedWrite) answerFromName() bool {
 func (named *namedWrite) answerFromClaim(result *pb.Response) bool {
 	if result.GetWrite() != nil {
 		result.Write.AlreadyRun = true
-		named.respond(result)
+		named.respondWithCommit(result.Write)
 	}
 	return result.GetWrite() != nil
+}
+
+// respondWithCommit responds with the result of an earlier attempt or run, unless that stored other values.
+func (named *namedWrite) respondWithCommit(result *pb.WriteResponse) {
+	coordinator := named.service.options.Coordinator
+	if !result.AlreadyRun {
+		coordinator.VerifyRetry(named.write, result, named.respond)
+		return
+	}
+	coordinator.FindOtherValue(named.write.Mutations, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
+		if isFound {
+			failure = newInvalidError(
+				"the purge name %q already belongs to a write with other spans or operations: a value differs; choose another name", named.name)
+		}
+		if !named.respondIfFailed(failure) {
+			named.respond(&pb.Response{Write: result})
+		}
+	})
 }
 
 // checkClaimedCutoff refuses to complete an interrupted run if that removes more than the request asks for.
@@ -184,7 +205,7 @@ func (named *namedWrite) takeOverClaim() {
 		case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, isSameID(claim.Id, named.expiredID):
 			if !named.respondIfFailed(named.checkClaimedCutoff()) {
 				named.claimAndSend(&purgepb.Claim{
-					Fingerprint: claim.Fingerprint, Cutoff: claim.Cutoff, CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
+					Fingerprint: named.proposed.Fingerprint, Cutoff: claim.Cutoff, CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
 				})
 			}
 		default: // The home shard has evicted the result, so only a receipt can tell.

@@ -66,10 +66,12 @@ func (service *Service) expireRows() {
 // findExpiredWatermark returns the highest watermark in marks that was reached a retention ago, or zero.
 func (service *Service) findExpiredWatermark(marks *pb.ScanPage) (watermark hlc.Timestamp) {
 	var decoded pb.ScanResponse
-	if decoded.UnmarshalVT(marks.GetEncodedRows()) != nil {
+	if decoded.UnmarshalVT(marks.GetEncodedRows()) != nil || !service.options.Clock.HasReference() {
 		return 0
 	}
-	bound := service.options.Clock.GetPhysicalTime().Add(-time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second)
+	// A name that a step of the clocks expired would let its rerun remove newer rows.
+	earliest, _ := service.options.Clock.GetRecentRange()
+	bound := earliest.Add(-time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second)
 	for _, mark := range decoded.Rows {
 		if hlc.Timestamp(mark.Timestamp) <= bound {
 			watermark = parseTimestamp(mark.Key[len(markPrefix):])

@@ -46,8 +46,11 @@ func (service *Service) admitPurge(write *pb.WriteRequest, respond store.Respond
 	if isFindingResult {
 		service.options.Coordinator.FindResult(write, func(result *pb.Response, failure *pb.Error) {
 			if isFindingResult, findFailure = false, failure; result != nil && !isDone {
-				isDone = true
-				respond(result)
+				if isDone = true; result.Write != nil {
+					service.options.Coordinator.VerifyRetry(write, result.Write, respond)
+				} else {
+					respond(result)
+				}
 			}
 			refuseIfFinal()
 		})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -71,10 +73,25 @@ func (replica *Replica) resumeProposals() {
 
 // answerRetry answers a write that is pending, finished or expired, and reports whether it did.
 func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteRequest, respond Responder) bool {
-	result, isFound := replica.machine.FindResult(replica.state, id, func() shard.Fingerprint { return shard.ComputeFingerprint(request) })
-	if result.IsPending {
-		replica.host.Listener.OnPendingWrite(replica, request, respond)
-	} else if isFound {
+	getFingerprint := func() shard.Fingerprint { return shard.ComputeFingerprint(request) }
+	result, isFound := replica.machine.FindResult(replica.state, id, getFingerprint)
+	answered := request
+	// Format version 1 stored the results of authenticated callers under the client IDs that they sent.
+	if id.ClientID = request.Id.GetUnboundClientId(); !isFound && id.ClientID != 0 {
+		result, isFound = replica.machine.FindResult(replica.state, id, getFingerprint)
+		code := result.Error.GetCode()
+		if !isFound || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED {
+			return false // That client may be another user's.
+		}
+		answered = proto.CloneOf(request)
+		answered.Id.ClientId = id.ClientID
+	}
+	switch {
+	case result.IsPending:
+		replica.host.Listener.OnPendingWrite(replica, answered, respond)
+	case result.LacksValueHash && replica.shardID != identity.DirectoryShardID:
+		replica.host.Listener.OnUnverifiedRetry(answered, result.Write, respond)
+	case isFound:
 		respond(&pb.Response{Write: result.Write, Error: result.Error})
 	}
 	return isFound

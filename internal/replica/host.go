@@ -37,6 +37,8 @@ type Listener interface {
 	OnLeadershipLost(replica *Replica)
 	// OnPendingWrite hands over the response to a logged write that crosses shards.
 	OnPendingWrite(replica *Replica, request *pb.WriteRequest, respond Responder)
+	// OnUnverifiedRetry hands over the response to a retry whose values may differ from those that result committed.
+	OnUnverifiedRetry(request *pb.WriteRequest, result *pb.WriteResponse, respond Responder)
 	// OnDescriptorApplied reports a split or a membership change. The children are durable.
 	OnDescriptorApplied(replica *Replica, children []*shard.Machine)
 	// OnSnapshotNeeded reports that the log cannot bring follower up to date.

@@ -8,11 +8,14 @@ import (
 )
 
 // bindRequestID replaces the client ID by its hash with the user's name, so that no user can read or evict
-// the results of another user or of a node. It does nothing without an ID or without authentication.
+// the results of another user or of a node. Without authentication the client ID stays.
 func bindRequestID(id *pb.RequestId, user string) {
-	if id != nil && user != "" {
+	if id == nil {
+		return
+	}
+	if id.UnboundClientId = 0; user != "" {
 		var buffer [64]byte
 		hash := sha256.Sum256(append(binary.LittleEndian.AppendUint64(buffer[:0], id.ClientId), user...))
-		id.ClientId = max(binary.LittleEndian.Uint64(hash[:]), 1)
+		id.UnboundClientId, id.ClientId = id.ClientId, max(binary.LittleEndian.Uint64(hash[:]), 1)
 	}
 }

@@ -12,11 +12,12 @@ import (
 func TestEachUserHasItsOwnRequestIDs(t *testing.T) {
 	getClientID := func(user string) uint64 {
 		write := &pb.WriteRequest{
-			Id:        &pb.RequestId{ClientId: 7, Sequence: 1, Timestamp: uint64(hlc.MinValidTimestamp)},
+			Id:        &pb.RequestId{ClientId: 7, UnboundClientId: 8, Sequence: 1, Timestamp: uint64(hlc.MinValidTimestamp)},
 			Mutations: []*pb.Mutation{{Key: []byte("a")}},
 		}
 		_, failure := new(Server).admitRequest(Caller{Name: user}, &pb.Request{Write: write}, 1)
 		require.Nil(t, failure)
+		require.Equal(t, map[bool]uint64{true: 7}[user != ""], write.Id.UnboundClientId)
 		return write.Id.ClientId
 	}
 	expected := getClientID("first")

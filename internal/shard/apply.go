@@ -23,6 +23,8 @@ type Result struct {
 	Descriptor *pb.ShardDescriptor
 	// Write is the response to a committed write.
 	Write *pb.WriteResponse
+	// LacksValueHash is set by FindResult if Write may answer a request with other values.
+	LacksValueHash bool
 	// Error is set if the command was refused or the write failed. It carries no routes.
 	Error *pb.Error
 	// IsPending is set for a cross-shard write that has not finished. The coordinator answers it.

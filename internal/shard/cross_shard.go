@@ -25,7 +25,7 @@ func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
 	machine.ownRecords()
 	putRecord(&machine.state.Pending, &machine.state.pendingIDs, pending)
-	machine.preparePart(request, request.GetHomeKey(), 0, timestamp)
+	machine.preparePart(&shardpb.Prepare{Part: request, HomeKey: request.GetHomeKey()}, timestamp)
 	return pending
 }
 
@@ -39,7 +39,7 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		result.setAnswer(id, reusedIDResult)
 		return
 	}
-	result.Timestamp = machine.preparePart(prepare.GetPart(), prepare.GetHomeKey(), prepare.GetPendingTimestamp(), timestamp)
+	result.Timestamp = machine.preparePart(prepare, timestamp)
 }
 
 // hasPartOfOtherWrite reports whether a write from another home key has prepared a part under id.
@@ -48,15 +48,17 @@ func (machine *Machine) hasPartOfOtherWrite(id tombstone.RequestID, homeKey []by
 	return prepared != nil && !bytes.Equal(prepared.HomeKey, homeKey)
 }
 
-// preparePart prepares what request writes in the shard, and returns the part's first timestamp.
-func (machine *Machine) preparePart(request *pb.WriteRequest, homeKey []byte, pendingTimestamp uint64, timestamp hlc.Timestamp) hlc.Timestamp {
+// preparePart prepares what prepare writes in the shard, and returns the part's first timestamp.
+func (machine *Machine) preparePart(prepare *shardpb.Prepare, timestamp hlc.Timestamp) hlc.Timestamp {
+	request := prepare.GetPart()
 	if existing := machine.state.FindPrepared(shardpb.ConvertRequestID(request.GetId())); existing != nil {
 		return hlc.Timestamp(existing.Timestamp)
 	}
 	if part := shardpb.ClipWrite(request, machine.state.Descriptor.GetKeySpan()); part != nil {
 		machine.ownRecords()
 		putRecord(&machine.state.Prepared, &machine.state.preparedIDs, (&PreparedWrite{
-			Part: part, HomeKey: homeKey, Timestamp: uint64(timestamp), PendingTimestamp: pendingTimestamp,
+			Part: part, HomeKey: prepare.HomeKey, Timestamp: uint64(timestamp), PendingTimestamp: prepare.PendingTimestamp,
+			ConflictsWithReusedId: prepare.ConflictsWithReusedId,
 		}).SortPart())
 	}
 	return timestamp

@@ -117,7 +117,10 @@ func (state *State) clipTo(span keyspan.Span) *State {
 	}
 	for _, prepared := range state.Prepared {
 		if part := shardpb.ClipWrite(prepared.Part, span); part != nil {
-			clipped.Prepared = append(clipped.Prepared, &PreparedWrite{Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp, PendingTimestamp: prepared.PendingTimestamp})
+			clipped.Prepared = append(clipped.Prepared, &PreparedWrite{
+				Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp, PendingTimestamp: prepared.PendingTimestamp,
+				ConflictsWithReusedId: prepared.ConflictsWithReusedId,
+			})
 		}
 	}
 	return clipped.indexRecords()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -108,7 +109,8 @@ func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Ti
 	}
 	id, keySpan := shardpb.ConvertRequestID(request.Id), keyspan.FromKey(precondition.Key)
 	for _, prepared := range machine.state.Prepared {
-		if prepared.GetRequestID() != id && prepared.Overlaps(keySpan) {
+		isOther := prepared.GetRequestID() != id || prepared.ConflictsWithReusedId && !bytes.Equal(prepared.HomeKey, precondition.Key)
+		if isOther && prepared.Overlaps(keySpan) {
 			return storedResult{code: pb.ErrorCode_ERROR_CODE_CONFLICT}, nil
 		}
 	}

@@ -22,6 +22,8 @@ type Observer struct {
 	// OnPendingWrite takes over the response to a logged write that crosses shards. Exactly one
 	// observer sets it.
 	OnPendingWrite func(identity.ShardID, *pb.WriteRequest, Responder)
+	// OnUnverifiedRetry takes over the response to a retry whose result has no hash of its values. At most one observer sets it.
+	OnUnverifiedRetry func(*pb.WriteRequest, *pb.WriteResponse, Responder)
 }
 
 // Subscribe adds an observer, before the loop runs.
@@ -67,6 +69,16 @@ func (store listener) OnPendingWrite(home *replica.Replica, request *pb.WriteReq
 			observer.OnPendingWrite(home.GetShardID(), request, respond)
 		}
 	}
+}
+
+func (store listener) OnUnverifiedRetry(request *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
+	for _, observer := range store.observers {
+		if observer.OnUnverifiedRetry != nil {
+			observer.OnUnverifiedRetry(request, result, respond)
+			return
+		}
+	}
+	respond(&pb.Response{Write: result})
 }
 
 func (store listener) OnDescriptorApplied(changed *replica.Replica, children []*shard.Machine) {

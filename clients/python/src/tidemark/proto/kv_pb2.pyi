@@ -63,14 +63,16 @@ class Span(_message.Message):
     def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., unbounded_start: bool = ..., unbounded_end: bool = ...) -> None: ...
 
 class RequestId(_message.Message):
-    __slots__ = ("client_id", "sequence", "timestamp")
+    __slots__ = ("client_id", "sequence", "timestamp", "unbound_client_id")
     CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    UNBOUND_CLIENT_ID_FIELD_NUMBER: _ClassVar[int]
     client_id: int
     sequence: int
     timestamp: int
-    def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ...) -> None: ...
+    unbound_client_id: int
+    def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ..., unbound_client_id: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
     __slots__ = ("key", "value", "delete")
