@@ -21,15 +21,15 @@ type admissionState struct {
 	isReading bool
 }
 
-// checkNewReplica reports why the node must not create a replica with the given role.
-func (directory *Directory) checkNewReplica(role pb.ReplicaRole) error {
+// checkNewReplica reports why the node must not create a replica of shardID with the given role.
+func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.ReplicaRole) error {
 	node, admission := directory.options.NodeID, &directory.admission
-	switch {
+	switch isLearner := role == pb.ReplicaRole_REPLICA_ROLE_LEARNER; {
 	case IsRemoved(directory.GetNode(node)) || IsRemoved(admission.confirmed):
 		return fmt.Errorf("node %d was removed from the cluster", node)
-	case role != pb.ReplicaRole_REPLICA_ROLE_LEARNER: // Its shard, which may be the directory, can need it for a quorum.
+	case !isLearner && shardID == identity.DirectoryShardID: // It holds no user rows, and the read below can need its vote.
 		return nil
-	case !IsActive(directory.GetNode(node)):
+	case isLearner && !IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)
 	case admission.confirmed != nil:
 		return nil

@@ -6,7 +6,7 @@ import (
 )
 
 // SetReplicaAdmission sets the check that a snapshot must pass to create a replica on this node.
-func (store *Store) SetReplicaAdmission(check func(pb.ReplicaRole) error) {
+func (store *Store) SetReplicaAdmission(check func(identity.ShardID, pb.ReplicaRole) error) {
 	store.checkNewReplica = check
 }
 

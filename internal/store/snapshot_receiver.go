@@ -131,7 +131,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case store.maintenance.isDiskFull && local == nil:
 		return makeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:
-		if err := store.checkNewReplica(snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role); err != nil {
+		if err := store.checkNewReplica(snapshot.spec.ShardID, snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role); err != nil {
 			return makeRefusal("%v", err)
 		}
 	case local == nil:

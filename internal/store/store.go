@@ -82,7 +82,7 @@ type Store struct {
 	earlyVotes map[identity.ShardID]replica.Message
 
 	// checkNewReplica may be nil.
-	checkNewReplica func(pb.ReplicaRole) error
+	checkNewReplica func(identity.ShardID, pb.ReplicaRole) error
 
 	observers   []Observer
 	outgoing    outgoingSnapshots
