@@ -140,6 +140,9 @@ func (engine *Engine) NewSnapshotWriter(spec TreeSpec) *SnapshotWriter {
 	return &SnapshotWriter{spec: spec, builder: tableBuilder{engine: engine, span: spec.Span, isLongLived: true}}
 }
 
+// SetMetadata replaces the metadata of the spec, and retains it.
+func (writer *SnapshotWriter) SetMetadata(metadata []byte) { writer.spec.Metadata = metadata }
+
 // WriteChunk stores the next chunk of a SnapshotReader. After an error the writer can only be aborted.
 func (writer *SnapshotWriter) WriteChunk(chunk []byte) error {
 	if writer.err == nil {

@@ -20,9 +20,11 @@ type incomingSnapshot struct {
 	sender                   identity.NodeID
 	senderBoot               identity.BootID
 	spec                     lsm.TreeSpec
-	state                    *shard.State
-	erasedThrough            hlc.Timestamp
-	writer                   *lsm.SnapshotWriter
+	// state is that of the summary, and metadata what has arrived of the whole.
+	state                              *shard.State
+	metadata                           []byte
+	erasedThrough, unresolvedWatermark hlc.Timestamp
+	writer                             *lsm.SnapshotWriter
 	// timeout is nil while a task uses the writer.
 	timeout env.Timer
 }
@@ -51,7 +53,8 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 	snapshot.timeout = nil
 	snapshot.nextSequence++
 	store.runTask(env.TaskFlush, func() error {
-		if chunk.Sequence == 0 {
+		snapshot.metadata = append(snapshot.metadata, chunk.Metadata...)
+		if snapshot.writer.SetMetadata(snapshot.metadata); len(chunk.Data) == 0 {
 			return nil
 		}
 		return snapshot.writer.WriteChunk(chunk.Data)
@@ -84,7 +87,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 		previous.timeout.Cancel()
 		store.abortSnapshot(previous)
 	}
-	state, err := shard.ReadCheckpointState(chunk.Metadata)
+	state, err := shard.ReadCheckpointState(chunk.Summary)
 	if err != nil {
 		return nil, makeRefusal("%v", err)
 	}
@@ -94,8 +97,8 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 	}
 	snapshot := &incomingSnapshot{
 		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from),
-		state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough),
-		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan(), Metadata: chunk.Metadata},
+		state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough), unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
+		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()},
 	}
 	if reply := store.checkSnapshot(snapshot); reply != nil {
 		return nil, reply
@@ -166,7 +169,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 		var installErr error
 		store.runTask(env.TaskFlush, func() (err error) {
 			var tree *lsm.Tree
-			metadata := snapshot.spec.Metadata
+			metadata := snapshot.metadata
 			if tree, installErr = snapshot.writer.Install(); installErr != nil {
 				if !errors.Is(installErr, syscall.ENOSPC) {
 					return installErr

@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
@@ -34,10 +35,11 @@ type outgoingSnapshots struct {
 }
 
 type outgoingSnapshot struct {
-	leader    *replica.Replica
-	follower  identity.ReplicaID
-	isStarted bool
-	reader    *lsm.SnapshotReader
+	leader         *replica.Replica
+	follower       identity.ReplicaID
+	isStarted      bool
+	reader         *lsm.SnapshotReader
+	unsentMetadata []byte
 	// chunk is the next one to send, without its data.
 	chunk *storepb.SnapshotChunk
 }
@@ -82,20 +84,34 @@ func (store *Store) startSnapshots() {
 			tree := leader.GetMachine().GetTree()
 			erasedThrough := tree.GetErasedThrough()
 			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
-			// The first chunk has no rows. The receiver thus lowers its erasure watermark while this node
-			// still holds them, however long the network delays a chunk.
-			store.sendSnapshotChunk(transfer, &storepb.SnapshotChunk{ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(),
-				Metadata: transfer.reader.GetMetadata(), ErasedThrough: uint64(erasedThrough)})
+			transfer.unsentMetadata = transfer.reader.GetMetadata()
+			transfer.chunk = &storepb.SnapshotChunk{
+				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
+			}
+			store.readSnapshotChunk(transfer)
 		}
 	}
 }
 
+// fillChunk runs in a task. The first chunk has no rows, so the receiver lowers its erasure watermark
+// while this node still holds them, however long the network delays a chunk.
+func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err error) {
+	if chunk.Sequence == 0 {
+		summary, watermark, err := shard.SummarizeMetadata(transfer.unsentMetadata)
+		chunk.Summary, chunk.UnresolvedWatermark = summary, uint64(watermark)
+		return err
+	}
+	length := min(len(transfer.unsentMetadata), snapshotChunkBytes)
+	chunk.Metadata, transfer.unsentMetadata = transfer.unsentMetadata[:length], transfer.unsentMetadata[length:]
+	if len(transfer.unsentMetadata) == 0 {
+		chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes)
+	}
+	return err
+}
+
 func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 	chunk := transfer.chunk
-	store.runTask(env.TaskFlush, func() (err error) {
-		chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes)
-		return err
-	}, func(err error) {
+	store.runTask(env.TaskFlush, func() error { return transfer.fillChunk(chunk) }, func(err error) {
 		if err != nil {
 			store.finishSnapshot(transfer, err)
 			store.handleStorageError(transfer.leader, err)

@@ -14,7 +14,7 @@ func (store *Store) GetWatermarks() watermark.Map {
 	builder.AddAllKeys(store.log.GetLowestTimestamp())
 	for _, snapshot := range store.incoming {
 		builder.AddSpan(snapshot.spec.Span, snapshot.erasedThrough)
-		builder.AddAllKeys(snapshot.state.GetUnresolvedWatermark())
+		builder.AddAllKeys(snapshot.unresolvedWatermark)
 	}
 	for _, transfer := range store.outgoing.transfers {
 		if transfer.reader != nil { // It pins its tables, but not the manifest that holds its metadata.

@@ -29,11 +29,14 @@ type SnapshotChunk struct {
 	TransferId uint64 `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
 	// Starts at zero.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// In the first chunk: the checkpoint's metadata, which has the descriptor and log position.
+	// In the first chunk: the results of shard.SummarizeMetadata, with the descriptor and log position.
+	Summary             []byte `protobuf:"bytes,8,opt,name=summary,proto3" json:"summary,omitempty"`
+	UnresolvedWatermark uint64 `protobuf:"fixed64,9,opt,name=unresolved_watermark,json=unresolvedWatermark,proto3" json:"unresolved_watermark,omitempty"`
+	// The next part of the checkpoint's metadata.
 	Metadata []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// In the first chunk: the erasure watermark of the sender's files.
 	ErasedThrough uint64 `protobuf:"fixed64,5,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
-	// In every later chunk.
+	// From the chunk that completes the metadata on.
 	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	IsLast        bool   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -87,6 +90,20 @@ func (x *SnapshotChunk) GetTransferId() uint64 {
 func (x *SnapshotChunk) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *SnapshotChunk) GetUnresolvedWatermark() uint64 {
+	if x != nil {
+		return x.UnresolvedWatermark
 	}
 	return 0
 }
@@ -434,12 +451,14 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\"\xd7\x01\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\"\xa4\x02\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x18\n" +
+	"\asummary\x18\b \x01(\fR\asummary\x121\n" +
+	"\x14unresolved_watermark\x18\t \x01(\x06R\x13unresolvedWatermark\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12%\n" +
 	"\x0eerased_through\x18\x05 \x01(\x06R\rerasedThrough\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x17\n" +
