@@ -31,5 +31,5 @@ Two writes with one ID and different home shards could also take or discard each
 that, and a `Resolve` names its home key by a hash.
 
 The server replaces an authenticated caller's client ID by a SHA-256 hash of it and the user's name. Storing an owner instead
-would need a new log format, and would let one user occupy another's IDs. The cost is that a retry across the upgrade from 0.1.0
-has a new ID.
+would need a new log format, and would let one user occupy another's IDs. A retry across the upgrade from 0.1.0
+has a new ID, so the leader also looks up the old one ([review](deletion-review.md)).

@@ -55,9 +55,10 @@ func (cluster *cluster) createHold(name string, span keyspan.Span, duration time
 func (cluster *cluster) sendHold(request *pb.CreateHoldRequest, done func(*pb.Error)) {
 	call := &holdCall{name: request.Name}
 	if request.DurationSeconds != 0 {
-		// One node's clock sets the expiration, and another's may pass it.
-		clockError := 2*cluster.clockSkew + cluster.clockResolution
-		call.endTime = cluster.getTime() + time.Duration(request.DurationSeconds)*time.Second - clockError
+		call.endTime = cluster.getTime() + time.Duration(request.DurationSeconds)*time.Second
+		if cluster.clockRate > 1 { // The countdown is too fast, so one node's wall clock sets the expiration and another's passes it.
+			call.endTime -= 2*cluster.clockSkew + cluster.clockResolution
+		}
 	}
 	cluster.observed.holds = append(cluster.observed.holds, call)
 	finish := func(hold *pb.Hold, failure *pb.Error) {
