@@ -59,6 +59,8 @@ type Config struct {
 	// HasConditionalEdits makes each edit require the timestamp of the message that it replaces.
 	HasConditionalEdits bool
 
+	// SkipsCheck records no call, for a Database that has no commit timestamps to order concurrent calls by.
+	SkipsCheck bool
 	// MaxCheckedRate (rows per second) and MaxCheckedRowCount bound the checker's time and memory.
 	// Above either, or if it lags, it halves the set of tenants that it checks; the hottest is always checked.
 	MaxCheckedRate     float64

@@ -56,7 +56,9 @@ func newRecorder(config *Config, population *population, startTime time.Time) *r
 	if config.Rate > config.MaxCheckedRate {
 		share = config.MaxCheckedRate / config.Rate / 2
 	}
-	result.rankLimit.Store(max(1, uint32(share*math.MaxUint32)))
+	if !config.SkipsCheck {
+		result.rankLimit.Store(max(1, uint32(share*math.MaxUint32)))
+	}
 	return result
 }
 

@@ -1,0 +1,155 @@
+// Command measure runs one operating point on new clusters of one or more servers, alternately.
+// docs/measuring.md describes it.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/pflag"
+)
+
+// postgresServer is the value of --servers that selects experiments/postgres-comparison.
+const postgresServer = "postgres"
+
+type options struct {
+	point
+	pointName                   string
+	servers, shapeNames         []string
+	roundCount                  int
+	seed                        uint64
+	serverCores, generatorCores string
+	usesTLS                     bool
+	clusterDirectory            string
+	extraServerFlags            []string
+	extraWorkloadFlags          []string
+
+	endpoints                      string
+	generatorCount, generatorIndex int
+}
+
+func main() {
+	log.SetFlags(0)
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
+	options, err := parseOptions(os.Args[1:])
+	if err == nil {
+		err = runRounds(ctx, options)
+	}
+	cancel()
+	if err != nil && !errors.Is(err, pflag.ErrHelp) {
+		log.Fatal("measure: ", err)
+	}
+}
+
+func parseOptions(arguments []string) (*options, error) {
+	if len(arguments) == 0 || points[arguments[0]] == (point{}) {
+		return nil, fmt.Errorf("usage: measure POINT [--help] [flags] [-- flags of 'workload run'], with POINT in %v", listNames(points))
+	}
+	parsed := &options{pointName: arguments[0], point: points[arguments[0]]}
+	flags := pflag.NewFlagSet("measure "+parsed.pointName, pflag.ContinueOnError)
+	flags.StringSliceVar(&parsed.servers, "servers", []string{"."}, "each a tidemark executable, '.' to build this checkout, or 'postgres'")
+	flags.StringSliceVar(&parsed.shapeNames, "shapes", []string{"messaging"}, fmt.Sprint("'all', or some of ", listNames(shapes)))
+	flags.IntVar(&parsed.roundCount, "rounds", 1, "the runs of each server on each shape")
+	flags.Uint64Var(&parsed.seed, "seed", 1, "the seed of the first round")
+	flags.DurationVar(&parsed.preload, "preload", parsed.preload, "first fill the channels at 100,000 rows/s for this long")
+	flags.DurationVar(&parsed.warmUp, "warm-up", parsed.warmUp, "the time under load before the measurement")
+	flags.DurationVar(&parsed.duration, "duration", parsed.duration, "the measured time; 0 only prepares the cluster")
+	flags.StringVar(&parsed.serverCores, "cores", "", "the servers' CPUs, such as 0-4 (default: those of this process)")
+	flags.StringVar(&parsed.generatorCores, "generator-cores", "", "the CPUs of the generator and the checker")
+	flags.IntVar(&parsed.nodeCount, "nodes", parsed.nodeCount, "the number of nodes; the rate and the shards are in proportion")
+	flags.IntVar(&parsed.clientCount, "clients", parsed.clientCount, "the number of clients, over all generators")
+	flags.Int64Var(&parsed.nodeMemoryMiB, "node-memory-mib", parsed.nodeMemoryMiB, "each node's --memory; 0 divides half of the machine's")
+	flags.BoolVar(&parsed.usesTLS, "tls", false, "use mutual TLS between all processes")
+	flags.StringVar(&parsed.clusterDirectory, "dir", "", "keep each server's stopped cluster under this directory, and reuse it")
+	flags.StringArrayVar(&parsed.extraServerFlags, "server-flag", nil, "a further flag of 'local start'; repeatable")
+	flags.StringVar(&parsed.endpoints, "endpoints", "", "use this running cluster instead of starting one")
+	flags.IntVar(&parsed.generatorCount, "generator-count", 1, "with --endpoints: the number of concurrent commands that divide the load")
+	flags.IntVar(&parsed.generatorIndex, "generator-index", 0, "this command's index among them, from 0")
+	if err := flags.Parse(arguments[1:]); err != nil {
+		return nil, err
+	}
+	if parsed.extraWorkloadFlags = flags.Args(); slices.Equal(parsed.shapeNames, []string{"all"}) {
+		parsed.shapeNames = listNames(shapes)
+	}
+	return parsed, parsed.validateOptions()
+}
+
+func (options *options) validateOptions() error {
+	for _, name := range options.shapeNames {
+		if _, isFound := shapes[name]; !isFound {
+			return fmt.Errorf("--shapes has %q, expected 'all' or some of %v", name, listNames(shapes))
+		}
+	}
+	for name, count := range map[string]int{
+		"--servers": len(options.servers), "--shapes": len(options.shapeNames), "--rounds": options.roundCount,
+		"--nodes": options.nodeCount, "--clients": options.clientCount, "--generator-count": options.generatorCount,
+	} {
+		if count < 1 {
+			return fmt.Errorf("%s has a count of %d, expected at least 1", name, count)
+		}
+	}
+	needsTidemark := options.isAged || options.usesTLS || options.nodeCount != 5 || options.endpoints+options.clusterDirectory != ""
+	switch {
+	case needsTidemark && slices.Contains(options.servers, postgresServer):
+		return errors.New("--servers has postgres, which supports neither the point aged nor --tls, --nodes, --dir or --endpoints")
+	case options.generatorCount > 1 && options.endpoints == "":
+		return fmt.Errorf("--generator-count is %d, expected 1 without --endpoints", options.generatorCount)
+	case options.usesTLS && options.endpoints != "":
+		return errors.New("--tls creates certificates for a new cluster; with --endpoints, set TIDEMARK_CERTS_DIR instead")
+	case options.isAged && options.nodeMemoryMiB < 1:
+		return fmt.Errorf("--node-memory-mib is %d, expected a positive size for the point aged", options.nodeMemoryMiB)
+	}
+	return nil
+}
+
+func runRounds(ctx context.Context, options *options) error {
+	directory, err := os.MkdirTemp("", "tidemark-measure-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	executables := make([]string, len(options.servers))
+	for index, server := range options.servers {
+		if executables[index], err = prepareExecutable(ctx, server, directory); err != nil {
+			return err
+		}
+	}
+	var results []result
+	for round := range options.roundCount {
+		for _, shapeName := range options.shapeNames {
+			for index, executable := range executables {
+				run := &run{options: options, serverIndex: index, executable: executable, shapeName: shapeName, round: round}
+				report, err := run.measureServer(ctx, directory)
+				if report != nil {
+					results = append(results, result{shapeName, index, report})
+					fmt.Println(formatResult(options, results[len(results)-1]))
+				}
+				if err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if len(results) > 1 {
+		printSummary(os.Stdout, options, results)
+	}
+	return nil
+}
+
+// prepareExecutable returns the executable of a value of --servers, which it may build in outputDirectory.
+func prepareExecutable(ctx context.Context, server, outputDirectory string) (string, error) {
+	source, isSource := map[string]string{".": "cmd/tidemark", postgresServer: "experiments/postgres-comparison"}[server]
+	if !isSource {
+		return filepath.Abs(server)
+	}
+	executable := filepath.Join(outputDirectory, filepath.Base(source))
+	_, err := runCommand(ctx, "", "env", "CGO_ENABLED=0", "go", "build", "-C", source, "-buildvcs=false", "-o", executable)
+	return executable, err
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// point is a cluster and its load.
+type point struct {
+	nodeCount, shardsPerNode, clientCount int
+	// ratePerNode is in rows per second. Zero selects a closed loop.
+	ratePerNode                int
+	nodeMemoryMiB              int64
+	preload, warmUp, duration  time.Duration
+	serverFlags, workloadFlags string
+	// isAged fills the tables far beyond the nodes' memory, and limits their use of the kernel's page cache.
+	isAged bool
+}
+
+const shortHistoryFlags = "--history=30s --erasure-deadline=2m"
+
+var points = map[string]point{
+	// The warm-up outlasts the retention, the history and the erasure deadline.
+	"peak": {
+		nodeCount: 5, shardsPerNode: 2, clientCount: 24, ratePerNode: 50_000, warmUp: 150 * time.Second, duration: time.Minute,
+		serverFlags: shortHistoryFlags, workloadFlags: "--tenants=6000 --retention=60s",
+	},
+	// Each node has its share of 470,000 rows/s and 9,000 shards on 120 nodes.
+	"fleet-rate": {
+		nodeCount: 9, shardsPerNode: 75, clientCount: 200, ratePerNode: 3917,
+		preload: 20 * time.Second, warmUp: 15 * time.Second, duration: 30 * time.Second, workloadFlags: "--tenants=6000",
+	},
+	"aged": {
+		nodeCount: 5, shardsPerNode: 2, clientCount: 200, ratePerNode: 14_000, nodeMemoryMiB: 1536, isAged: true,
+		warmUp: 30 * time.Second, duration: time.Minute, workloadFlags: "--retention=2160h",
+	},
+	"light":     newShortPoint(200, 2000, ""),
+	"saturated": newShortPoint(200, 0, "--concurrency=1024"),
+	"callers":   newShortPoint(1, 0, "--callers=16"),
+	// A burst reaches 80% of the rate of peak.
+	"bursts": newShortPoint(200, 8000, "--burst-factor=5"),
+}
+
+func newShortPoint(clientCount, ratePerNode int, workloadFlags string) point {
+	return point{
+		nodeCount: 5, shardsPerNode: 2, clientCount: clientCount, ratePerNode: ratePerNode,
+		preload: 5 * time.Second, warmUp: 5 * time.Second, duration: 20 * time.Second, workloadFlags: "--tenants=1000 " + workloadFlags,
+	}
+}
+
+// shapes holds flags of "workload run", which override those of the point.
+var shapes = map[string]string{
+	"messaging":      "",
+	"3-reads":        "--reads-per-write=3",
+	"7-reads":        "--reads-per-write=7",
+	"gets":           "--get-share=1 --one-row-calls",
+	"older-pages":    "--page-rows=100 --older-page-share=0.5",
+	"one-row":        "--one-row-calls",
+	"long-keys":      "--key-padding=200",
+	"random-keys":    "--random-keys",
+	"incompressible": "--incompressible",
+	"cold-channels":  "--tenants=60000 --skew=0",
+	"hot-channel":    "--hot-channel-share=0.3",
+	"small-deletes":  "--tenants=10 --rows-per-range-delete=20 --small-range-delete-share=1",
+}
+
+func listNames[Value any](values map[string]Value) []string { return slices.Sorted(maps.Keys(values)) }
