@@ -1,4 +1,4 @@
 version: v2
 modules:
   - path: .
-    excludes: [experiments, examples, tools]
+    excludes: [bin, experiments, examples, tools]

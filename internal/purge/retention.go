@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"strconv"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -12,6 +13,37 @@ import (
 // marksPerDeadline sets the resolution of the recorded time of erasure.
 const marksPerDeadline = 200
 
+// runningTime counts the time for which the cluster has run, by monotonic clocks alone. Each mark stores it.
+// A name that a wrong wall clock expired would let its rerun remove newer rows.
+type runningTime struct {
+	// stored is the value of the newest mark, which this node first saw at the monotonic time seenTime.
+	stored, seenTime time.Duration
+}
+
+func parseRunningTime(mark *pb.Row) time.Duration {
+	nanoseconds, _ := strconv.ParseInt(string(mark.Value), 10, 64) // Format version 1 stored no value.
+	return time.Duration(nanoseconds)
+}
+
+// readRunningTime calls done with the current count, unless the directory fails. Outages and changes of leader lose time.
+func (service *Service) readRunningTime(done func(time.Duration)) {
+	scan := &pb.ScanRequest{Span: pb.NewSpan(makePrefixSpan(markPrefix)), Reverse: true, Limit: 1}
+	service.options.Coordinator.ServeDirectory(&pb.Request{Scan: scan}, func(response *pb.Response) {
+		var page pb.ScanResponse
+		if response.Error != nil || page.UnmarshalVT(response.Scan.GetEncodedRows()) != nil {
+			return
+		}
+		current, known := runningTime{seenTime: service.options.Loop.GetMonotonicTime()}, &service.runningTime
+		if len(page.Rows) > 0 {
+			current.stored = parseRunningTime(page.Rows[0])
+		}
+		if known.seenTime == 0 || known.stored != current.stored {
+			*known = current
+		}
+		done(known.stored + current.seenTime - known.seenTime)
+	})
+}
+
 // scheduleRetention makes the directory's leader record the erasure watermark periodically, and
 // remove the rows that were written before a watermark that is older than the retention. Each step
 // is idempotent, so a failure is left to the next period.
@@ -19,21 +51,24 @@ func (service *Service) scheduleRetention() {
 	options := &service.options
 	options.Loop.Schedule(max(time.Second, min(options.ErasureDeadline, service.GetRetention().ErasureDeadline)/marksPerDeadline), func() {
 		if options.Directory.IsLeader() {
-			service.markErasure()
-			service.expireRows()
+			service.readRunningTime(func(elapsed time.Duration) {
+				service.markErasure(elapsed)
+				service.expireRows(elapsed)
+			})
 		}
 		service.scheduleRetention()
 	})
 }
 
-func (service *Service) markErasure() {
-	marks := service.options.Directory.GetWatermarks()
-	if service.writeMark(markPrefix, marks.GetLowest(), nil); len(marks.Lagging) > 0 {
-		service.writeMark(partialMarkPrefix, marks.Base, mustMarshal(directorypb.NewWatermarks(marks)))
+func (service *Service) markErasure(elapsed time.Duration) {
+	marks, written := service.options.Directory.GetWatermarks(), runningTime{elapsed, service.options.Loop.GetMonotonicTime()}
+	service.writeMark(markPrefix, marks.GetLowest(), strconv.AppendInt(nil, int64(elapsed), 10), func() { service.runningTime = written })
+	if len(marks.Lagging) > 0 {
+		service.writeMark(partialMarkPrefix, marks.Base, mustMarshal(directorypb.NewWatermarks(marks)), func() {})
 	}
 }
 
-func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, value []byte) {
+func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, value []byte, onStored func()) {
 	watermark = min(watermark, service.options.Clock.GetPhysicalTime())
 	if watermark <= max(service.markedThrough[prefix], hlc.MinValidTimestamp) {
 		return
@@ -41,13 +76,16 @@ func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, value 
 	key := []byte(prefix + formatTimestamp(watermark))
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
 	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+		if response.Error == nil {
+			onStored()
+		}
 		if response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			service.markedThrough[prefix] = max(service.markedThrough[prefix], watermark)
 		}
 	})
 }
 
-func (service *Service) expireRows() {
+func (service *Service) expireRows(elapsed time.Duration) {
 	serve := service.options.Coordinator.ServeDirectory
 	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 		if response.Error != nil {
@@ -56,7 +94,7 @@ func (service *Service) expireRows() {
 		previous := response.Get.Row
 		marks := makeSpanAfter(markPrefix, parseTimestamp(previous.GetValue()))
 		serve(&pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(marks), Limit: marksPerDeadline}}, func(response *pb.Response) {
-			if watermark := service.findExpiredWatermark(response.GetScan()); watermark != 0 {
+			if watermark := service.findExpiredWatermark(response.GetScan(), elapsed); watermark != 0 {
 				serve(&pb.Request{Write: makeExpiration(watermark, previous)}, func(*pb.Response) {})
 			}
 		})
@@ -64,16 +102,16 @@ func (service *Service) expireRows() {
 }
 
 // findExpiredWatermark returns the highest watermark in marks that was reached a retention ago, or zero.
-func (service *Service) findExpiredWatermark(marks *pb.ScanPage) (watermark hlc.Timestamp) {
+// The wall clock and elapsed, the running time, must agree on that.
+func (service *Service) findExpiredWatermark(marks *pb.ScanPage, elapsed time.Duration) (watermark hlc.Timestamp) {
 	var decoded pb.ScanResponse
-	if decoded.UnmarshalVT(marks.GetEncodedRows()) != nil || !service.options.Clock.HasReference() {
+	if decoded.UnmarshalVT(marks.GetEncodedRows()) != nil {
 		return 0
 	}
-	// A name that a step of the clocks expired would let its rerun remove newer rows.
-	earliest, _ := service.options.Clock.GetRecentRange()
-	bound := earliest.Add(-time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second)
+	retention := time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second
+	bound := service.options.Clock.GetPhysicalTime().Add(-retention)
 	for _, mark := range decoded.Rows {
-		if hlc.Timestamp(mark.Timestamp) <= bound {
+		if hlc.Timestamp(mark.Timestamp) <= bound && elapsed-parseRunningTime(mark) >= retention {
 			watermark = parseTimestamp(mark.Key[len(markPrefix):])
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
 	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
 	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
-	markPrefix        = rowPrefix + "erased/"        // WATERMARK: empty; the row's timestamp says when it was reached
+	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
 	partialMarkPrefix = rowPrefix + "erased-except/" // BASE: directorypb.Watermarks with lagging spans, likewise
 	expiredKey        = rowPrefix + "expired"        // The watermark through which rows were removed.
 

@@ -58,6 +58,7 @@ type Service struct {
 	publisher publisher
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
+	runningTime   runningTime
 	stats         Stats
 }
 

@@ -25,7 +25,8 @@ const (
 // Claim binds a purge's name to one write before that write is sent.
 type Claim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The SHA-256 hash of the write's spans, mutations and precondition.
+	// The SHA-256 hash of the write's spans, mutations without their values, and precondition.
+	// In format version 1 it includes the values.
 	Fingerprint []byte `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Cutoff      uint64 `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	// The only ID under which a write with the name can still commit. Unset if the name was released.
