@@ -53,6 +53,9 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		store.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})
 		})
+		if request.QueryLeader {
+			store.QueryLeaderFloor(handler.shardID, request.CampaignTerm)
+		}
 	case request.GetDecision != nil:
 		handler.readState(nil, func(state *shard.State) *coordinatorpb.ShardResponse {
 			// Without a record, the write aborted, or every part that its commit needed is resolved.

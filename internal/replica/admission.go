@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,9 +30,8 @@ type admissionState struct {
 
 type deferredProposal struct {
 	proposal
-	command     *shardpb.Command
-	byteCount   int
-	arrivalTime time.Duration
+	command   *shardpb.Command
+	byteCount int
 }
 
 // mustDeferWrite reports whether an unapplied entry may hold the write id, or move it to another shard.
@@ -57,16 +55,15 @@ func (replica *Replica) resumeProposals() {
 	waiting := leadership.admission.deferred
 	leadership.admission.deferred = nil
 	for _, deferred := range waiting {
-		if replica.leadership == leadership && (!leadership.hasFreshFloor(deferred.arrivalTime) ||
-			deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id))) {
+		if replica.leadership == leadership && deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id)) {
 			leadership.admission.deferred = append(leadership.admission.deferred, deferred)
 			continue
 		}
 		replica.host.proposalBytes -= deferred.byteCount
 		if deferred.write != nil {
-			replica.submitWrite(deferred.write, deferred.respond, deferred.arrivalTime)
+			replica.Write(deferred.write, deferred.respond)
 		} else {
-			replica.submitCommand(deferred.command, deferred.done, deferred.arrivalTime)
+			replica.Propose(deferred.command, deferred.done)
 		}
 	}
 }

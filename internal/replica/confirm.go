@@ -21,8 +21,6 @@ type confirmationState struct {
 	rounds  []confirmationRound
 	// lastRound numbers the rounds of this term.
 	lastRound uint64
-	// isFloorRequested asks for a round even without reads.
-	isFloorRequested bool
 }
 
 type confirmationRound struct {
@@ -32,7 +30,7 @@ type confirmationRound struct {
 }
 
 func (confirmation *confirmationState) isRequested() bool {
-	return len(confirmation.arrived) > 0 || confirmation.isFloorRequested
+	return len(confirmation.arrived) > 0
 }
 
 func (confirmation *confirmationState) isOverdue(now, delay time.Duration) bool {
@@ -57,7 +55,6 @@ func (replica *Replica) startConfirmation() {
 		read.index = replica.hardState.Commit
 	}
 	isLarge := len(confirmation.arrived) >= minBroadcastReadCount
-	confirmation.isFloorRequested = false
 	confirmation.lastRound++
 	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
@@ -114,8 +111,6 @@ func (replica *Replica) completeRounds() {
 		for _, read := range round.reads {
 			replica.advanceRead(read)
 		}
-		leadership.renewFloor(round.startTime)
-		replica.resumeProposals()
 	}
 }
 

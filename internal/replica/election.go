@@ -255,6 +255,7 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 // observeLeaderMessage reports whether Raft may step an append or a heartbeat.
 func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
 	replica.observeLeaderCommit(message.Index)
+	replica.fence.recordLeaderFloor(message.Raft.GetTerm(), message.Floor)
 	// A leader that can send but not receive would interrupt each election of its successor.
 	if message.Raft.GetTerm() <= replica.hardState.Term && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
 		return false

@@ -43,8 +43,6 @@ type leadership struct {
 	admission admissionState
 	// crossShardCount counts the batched and proposed commands that add a prepared write.
 	crossShardCount int
-	// floorExpirationTime is the arrival time from which a write needs the floors of a quorum again.
-	floorExpirationTime time.Duration
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
 	requestedTimestamp hlc.Timestamp
 	// Followers learn at once that the entries up to urgentIndex are committed. For later entries

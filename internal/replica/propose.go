@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,15 +30,10 @@ type proposedEntry struct {
 	firstTimestamp hlc.Timestamp
 	proposals      []proposal
 	byteCount      int
-	proposalTime   time.Duration
 }
 
 // Write proposes a validated write, whose cutoff the caller has bounded. respond runs on the loop.
 func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
-	replica.submitWrite(request, respond, replica.recordArrival())
-}
-
-func (replica *Replica) submitWrite(request *pb.WriteRequest, respond Responder, arrivalTime time.Duration) {
 	if failure := replica.checkLeader(); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
@@ -58,8 +52,8 @@ func (replica *Replica) submitWrite(request *pb.WriteRequest, respond Responder,
 		respond(&pb.Response{Error: failure})
 		return
 	}
-	if mustDefer || !replica.leadership.hasFreshFloor(arrivalTime) {
-		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}, arrivalTime: arrivalTime})
+	if mustDefer {
+		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
 		return
 	}
 	admission.unapplied.addID(id)
@@ -74,14 +68,6 @@ func (replica *Replica) submitWrite(request *pb.WriteRequest, respond Responder,
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
-	var arrivalTime time.Duration
-	if command.GetPrepare() != nil {
-		arrivalTime = replica.recordArrival()
-	}
-	replica.submitCommand(command, done, arrivalTime)
-}
-
-func (replica *Replica) submitCommand(command *shardpb.Command, done func(shard.Result), arrivalTime time.Duration) {
 	failure, prepare := replica.checkLeader(), command.GetPrepare()
 	if failure == nil && prepare != nil {
 		failure = replica.checkPrepare(prepare)
@@ -91,8 +77,8 @@ func (replica *Replica) submitCommand(command *shardpb.Command, done func(shard.
 		return
 	}
 	// Until the leader is ready, an unapplied entry may raise the GC threshold.
-	if prepare != nil && (!replica.leadership.isReady || !replica.leadership.hasFreshFloor(arrivalTime)) {
-		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command, arrivalTime: arrivalTime})
+	if prepare != nil && !replica.leadership.isReady {
+		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command})
 		return
 	}
 	if advance, admission := command.GetAdvanceGc(), &replica.leadership.admission; advance != nil {
@@ -149,7 +135,6 @@ func (replica *Replica) finishEntry() []byte {
 	if count > 0 {
 		leadership.proposed = append(leadership.proposed, proposedEntry{
 			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(),
-			proposalTime: host.Loop.GetMonotonicTime(),
 		})
 		leadership.batched = make([]proposal, 0, count)
 	}
@@ -180,7 +165,6 @@ func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Resu
 	leadership.proposed[0] = proposedEntry{}
 	leadership.proposed = leadership.proposed[1:]
 	replica.host.proposalBytes -= head.byteCount
-	leadership.renewFloor(head.proposalTime)
 	responses := make([]pb.Response, len(head.proposals))
 	for index, proposal := range head.proposals {
 		result := results[index]

@@ -63,6 +63,7 @@ type Replica struct {
 	apply      applyState
 	checkpoint checkpointState
 	lag        lagState
+	fence      fenceState
 
 	// isLazy is set if the leader's last append was lazy.
 	isLazy bool
@@ -192,6 +193,7 @@ func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, e
 		replica.descriptorChangeIndexes = indexes
 		lowestTimestamp = min(lowestTimestamp, replica.recordWatermark(entry, header))
 		replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
+		replica.fence.recordLeaderFloor(entry.GetTerm(), header.LastTimestamp)
 	}
 	return lowestTimestamp, nil
 }

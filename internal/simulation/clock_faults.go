@@ -17,6 +17,23 @@ func injectClockJump(target *machine, duration time.Duration) {
 	target.cluster.scheduleEnd(duration, target.resetClock)
 }
 
+// freeze suspends the machine. After resume, its monotonic and wall clocks continue from where they stopped.
+func (machine *machine) freeze() (resume func()) {
+	startTime, resumeProcess := machine.cluster.getTime(), machine.process.Freeze()
+	return func() {
+		machine.setClockOffset(machine.clockOffset - (machine.cluster.getTime() - startTime))
+		resumeProcess()
+	}
+}
+
+func injectFreeze(target *machine, duration time.Duration) {
+	resume := target.freeze()
+	target.cluster.scheduleEnd(duration, func() {
+		resume()
+		target.cluster.scheduleEnd(duration, target.resetClock)
+	})
+}
+
 // injectClockStep steps all clocks together, as a wrong time server does. They keep their skew.
 func injectClockStep(target *machine, duration time.Duration) {
 	cluster := target.cluster

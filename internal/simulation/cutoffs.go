@@ -24,6 +24,26 @@ func newCutoffObservations() cutoffObservations {
 	return cutoffObservations{deadlines: map[*pb.Span]time.Duration{}, loggedCutoffs: map[marker]uint64{}}
 }
 
+// cutoffCallCount is how many calls a client makes at once for a cutoff, as the Go client does.
+const cutoffCallCount = 3
+
+// requestCutoff passes done the first response, or CUTOFF_TIMEOUT if there is none within the default timeout.
+func (client *client) requestCutoff(spans []*pb.Span, done func(*pb.Response)) {
+	cluster, isDone := client.cluster, false
+	finish := func(response *pb.Response) {
+		if !isDone {
+			isDone = true
+			done(response)
+		}
+	}
+	cluster.world.Schedule(pb.DefaultCutoffTimeout, func() {
+		finish(&pb.Response{Error: pb.NewCutoffTimeoutError(pb.DefaultCutoffTimeout, "no node answered")})
+	})
+	for range cutoffCallCount {
+		client.startCall(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: spans}}, cluster.getTime()+pb.DefaultCutoffTimeout, finish)
+	}
+}
+
 // recordCutoffDeadline runs when a node receives its copy of request.
 func (cluster *cluster) recordCutoffDeadline(request *pb.Request) {
 	if write := request.Write; len(write.GetRangeDeletes()) > 0 && write.Cutoff == 0 {

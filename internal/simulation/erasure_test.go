@@ -102,8 +102,8 @@ func TestRetryOfAnUnappliedWriteIsNotLogged(t *testing.T) {
 	})
 }
 
-// The deposed leader has not seen the write, and receives its retry long after the purge.
-func TestRetryOnADeposedLeaderIsNotLogged(t *testing.T) {
+// The deposed leader has not seen the write, and logs its retry with a timestamp long after the purge.
+func TestRetryOnADeposedLeaderDelaysTheErasureReport(t *testing.T) {
 	runScenario(t, func(parameters *parameters) { shortenHistory(parameters); parameters.budgets.SegmentBytes = 1 << 20 }, func(scenario *scenario) {
 		deposed, write := scenario.listVoters()[0], scenario.makePut(1)
 		scenario.isolateMachines(deposed)
@@ -115,7 +115,7 @@ func TestRetryOnADeposedLeaderIsNotLogged(t *testing.T) {
 		scenario.runFor(200 * time.Millisecond) // It starts a new log segment.
 		scenario.repeatWrite(deposed, write, func(*pb.Response) {})
 		scenario.runFor(100 * time.Millisecond)
-		require.Zero(scenario.t, deposed.countValue(write.Mutations[0].Value))
+		require.Positive(scenario.t, deposed.countValue(write.Mutations[0].Value))
 		scenario.world.Heal()
 		scenario.waitUntilErased(commit)
 	})

@@ -84,12 +84,12 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	case source == cutoffFromServer:
 		client.startCall(&pb.Request{Write: write}, deadline, finish)
 	case record.HasDefaultCutoff:
-		client.startCall(&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: write.RangeDeletes}}, deadline, func(response *pb.Response) {
+		client.requestCutoff(write.RangeDeletes, func(response *pb.Response) {
 			if response.Error != nil {
 				finish(response)
 				return
 			}
-			record.CutoffTime = cluster.getCutoffTime(write)
+			record.CutoffTime = min(cluster.getCutoffTime(write), record.StartTime+pb.DefaultCutoffTimeout)
 			write.Cutoff, record.Cutoff = response.GetTimestamp.Timestamp, response.GetTimestamp.Timestamp
 			client.sendWithReruns(write, deadline, finish)
 		})

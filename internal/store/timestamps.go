@@ -176,6 +176,7 @@ func (store *Store) handleTimestampPoll(_ identity.NodeID, _ *storepb.HighestTim
 // PollVoter raises the node's floor, and calls done once that is durable. done gets the report of the
 // local replica of shard id at the time of the call, or nil if there is no verified one.
 func (store *Store) PollVoter(id identity.ShardID, floor hlc.Timestamp, done func(*storepb.VoterReport)) {
+	store.host.RaiseFloor(floor)
 	var report *storepb.VoterReport
 	if voter, _ := store.findReplica(id); voter != nil {
 		report = store.makeVoterReport(voter)
@@ -183,18 +184,26 @@ func (store *Store) PollVoter(id identity.ShardID, floor hlc.Timestamp, done fun
 	store.host.SyncFloor(floor, func() { done(report) })
 }
 
+// QueryLeaderFloor calls Replica.QueryLeaderFloor on the local replica of shard id, if there is one.
+func (store *Store) QueryLeaderFloor(id identity.ShardID, campaignTerm uint64) {
+	if voter, _ := store.findReplica(id); voter != nil {
+		voter.QueryLeaderFloor(campaignTerm)
+	}
+}
+
 func (store *Store) makeVoterReport(voter *replica.Replica) *storepb.VoterReport {
 	status, isVerified := voter.GetVoterStatus()
 	if !isVerified {
 		return nil
 	}
-	timestamp := voter.GetHighestLogTimestamp()
-	if clock := store.options.Clock; clock.HasReference() {
-		timestamp = max(timestamp, clock.GetReferenceTime())
-	}
 	report := &storepb.VoterReport{
 		ShardId: uint64(voter.GetShardID()), ReplicaId: uint64(voter.GetID()), MinGeneration: status.MinGeneration,
-		CoversChildren: status.CoversChildren, Timestamp: uint64(timestamp), Term: status.Term, IsReadyLeader: status.IsReadyLeader,
+		CoversChildren: status.CoversChildren, LogTimestamp: uint64(voter.GetHighestLogTimestamp()),
+		Term: status.Term, LeaderFloor: uint64(status.LeaderFloor), LastIndex: status.LastIndex, LastTerm: status.LastTerm,
+		IsVoter: status.IsVoter, CanLead: store.host.Liveness.CanLead(store.options.NodeID), RejoinChecksum: status.RejoinChecksum,
+	}
+	if clock := store.options.Clock; clock.HasReference() {
+		report.ClockTimestamp = uint64(clock.GetReferenceTime())
 	}
 	for _, observer := range store.observers {
 		if observer.OnVoterReport != nil {

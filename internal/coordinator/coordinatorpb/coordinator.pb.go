@@ -45,6 +45,9 @@ type ShardRequest struct {
 	// Return the replica's report, once the node's floor is durably at or above floor.
 	GetVoterReport bool   `protobuf:"varint,10,opt,name=get_voter_report,json=getVoterReport,proto3" json:"get_voter_report,omitempty"`
 	Floor          uint64 `protobuf:"fixed64,13,opt,name=floor,proto3" json:"floor,omitempty"`
+	// With get_voter_report: pass the floor on to the leader, and replace a silent leader of campaign_term.
+	QueryLeader  bool   `protobuf:"varint,15,opt,name=query_leader,json=queryLeader,proto3" json:"query_leader,omitempty"`
+	CampaignTerm uint64 `protobuf:"varint,16,opt,name=campaign_term,json=campaignTerm,proto3" json:"campaign_term,omitempty"`
 	// Return the decision on the cross-shard write whose home key is key.
 	GetDecision *tidemarkpb.RequestId `protobuf:"bytes,11,opt,name=get_decision,json=getDecision,proto3" json:"get_decision,omitempty"`
 	// Fail while the shard has an unpublished receipt with a commit timestamp at or below this one.
@@ -165,6 +168,20 @@ func (x *ShardRequest) GetGetVoterReport() bool {
 func (x *ShardRequest) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetQueryLeader() bool {
+	if x != nil {
+		return x.QueryLeader
+	}
+	return false
+}
+
+func (x *ShardRequest) GetCampaignTerm() uint64 {
+	if x != nil {
+		return x.CampaignTerm
 	}
 	return 0
 }
@@ -463,7 +480,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xb8\x05\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x80\x06\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -478,7 +495,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12(\n" +
 	"\x10get_voter_report\x18\n" +
 	" \x01(\bR\x0egetVoterReport\x12\x14\n" +
-	"\x05floor\x18\r \x01(\x06R\x05floor\x129\n" +
+	"\x05floor\x18\r \x01(\x06R\x05floor\x12!\n" +
+	"\fquery_leader\x18\x0f \x01(\bR\vqueryLeader\x12#\n" +
+	"\rcampaign_term\x18\x10 \x01(\x04R\fcampaignTerm\x129\n" +
 	"\fget_decision\x18\v \x01(\v2\x16.tidemark.v1.RequestIdR\vgetDecision\x124\n" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +

@@ -33,7 +33,7 @@ type Process struct {
 	extendDelay                        func(time.Duration) time.Duration
 	observer                           func(isCycleEnd bool)
 
-	isDead, isPoweredOff, isPaused bool
+	isDead, isPoweredOff, isPaused, isFrozen bool
 
 	posted       []func()
 	deferred     env.DeferQueue
@@ -68,6 +68,9 @@ func (process *Process) GetWallTime() time.Time {
 
 // GetMonotonicTime implements env.Clock. It starts at zero, and advances during a pause.
 func (process *Process) GetMonotonicTime() time.Duration {
+	if process.isFrozen {
+		return process.monotonicBase
+	}
 	return process.monotonicBase + (process.world.now-process.baseTime)*process.clockRate
 }
 
@@ -159,8 +162,11 @@ func (process *Process) SetStalled(class env.TaskClass, isStalled bool) {
 // Pause stops the loop and the tasks, like SIGSTOP. Messages accumulate until Resume.
 func (process *Process) Pause() { process.isPaused = true }
 
-// Resume ends a pause.
+// Resume ends a pause, unless the process is frozen.
 func (process *Process) Resume() {
+	if process.isFrozen {
+		return
+	}
 	process.isPaused = false
 	process.requestCycle(process.world.now)
 	for class := range env.TaskClassCount {

@@ -360,12 +360,20 @@ type VoterReport struct {
 	ReplicaId      uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	MinGeneration  uint64                 `protobuf:"varint,3,opt,name=min_generation,json=minGeneration,proto3" json:"min_generation,omitempty"`
 	CoversChildren bool                   `protobuf:"varint,4,opt,name=covers_children,json=coversChildren,proto3" json:"covers_children,omitempty"`
-	// At or above every timestamp in the replica's checkpoint and log, and its peers' median clock.
-	Timestamp     uint64 `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
-	IsReadyLeader bool   `protobuf:"varint,7,opt,name=is_ready_leader,json=isReadyLeader,proto3" json:"is_ready_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// At or above every timestamp in the replica's checkpoint and log.
+	LogTimestamp uint64 `protobuf:"fixed64,5,opt,name=log_timestamp,json=logTimestamp,proto3" json:"log_timestamp,omitempty"`
+	Term         uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderFloor  uint64 `protobuf:"fixed64,7,opt,name=leader_floor,json=leaderFloor,proto3" json:"leader_floor,omitempty"`
+	// The median clock of the node's peers, or zero.
+	ClockTimestamp uint64 `protobuf:"fixed64,8,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
+	LastIndex      uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm       uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	IsVoter        bool   `protobuf:"varint,11,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// The node does not drain, and its disk and clock are healthy.
+	CanLead        bool   `protobuf:"varint,12,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
+	RejoinChecksum uint64 `protobuf:"varint,13,opt,name=rejoin_checksum,json=rejoinChecksum,proto3" json:"rejoin_checksum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -426,9 +434,9 @@ func (x *VoterReport) GetCoversChildren() bool {
 	return false
 }
 
-func (x *VoterReport) GetTimestamp() uint64 {
+func (x *VoterReport) GetLogTimestamp() uint64 {
 	if x != nil {
-		return x.Timestamp
+		return x.LogTimestamp
 	}
 	return 0
 }
@@ -440,11 +448,53 @@ func (x *VoterReport) GetTerm() uint64 {
 	return 0
 }
 
-func (x *VoterReport) GetIsReadyLeader() bool {
+func (x *VoterReport) GetLeaderFloor() uint64 {
 	if x != nil {
-		return x.IsReadyLeader
+		return x.LeaderFloor
+	}
+	return 0
+}
+
+func (x *VoterReport) GetClockTimestamp() uint64 {
+	if x != nil {
+		return x.ClockTimestamp
+	}
+	return 0
+}
+
+func (x *VoterReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *VoterReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *VoterReport) GetIsVoter() bool {
+	if x != nil {
+		return x.IsVoter
 	}
 	return false
+}
+
+func (x *VoterReport) GetCanLead() bool {
+	if x != nil {
+		return x.CanLead
+	}
+	return false
+}
+
+func (x *VoterReport) GetRejoinChecksum() uint64 {
+	if x != nil {
+		return x.RejoinChecksum
+	}
+	return 0
 }
 
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
@@ -475,16 +525,24 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
-	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xf1\x01\n" +
+	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xb7\x03\n" +
 	"\vVoterReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12%\n" +
 	"\x0emin_generation\x18\x03 \x01(\x04R\rminGeneration\x12'\n" +
-	"\x0fcovers_children\x18\x04 \x01(\bR\x0ecoversChildren\x12\x1c\n" +
-	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\x12&\n" +
-	"\x0fis_ready_leader\x18\a \x01(\bR\risReadyLeaderB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\x0fcovers_children\x18\x04 \x01(\bR\x0ecoversChildren\x12#\n" +
+	"\rlog_timestamp\x18\x05 \x01(\x06R\flogTimestamp\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12!\n" +
+	"\fleader_floor\x18\a \x01(\x06R\vleaderFloor\x12'\n" +
+	"\x0fclock_timestamp\x18\b \x01(\x06R\x0eclockTimestamp\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\t \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\n" +
+	" \x01(\x04R\blastTerm\x12\x19\n" +
+	"\bis_voter\x18\v \x01(\bR\aisVoter\x12\x19\n" +
+	"\bcan_lead\x18\f \x01(\bR\acanLead\x12'\n" +
+	"\x0frejoin_checksum\x18\r \x01(\x04R\x0erejoinChecksumB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once

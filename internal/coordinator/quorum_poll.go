@@ -1,0 +1,214 @@
+package coordinator
+
+import (
+	"cmp"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/store/storepb"
+)
+
+// leaderPollInterval is how often the voters are asked again while their leader has not confirmed a floor.
+const leaderPollInterval = 10 * time.Millisecond
+
+// quorumPoll collects the reports of a quorum of the shard that holds key. Reports count together
+// only under one descriptor; a newer one starts a new round.
+type quorumPoll struct {
+	call *cutoffCall
+	key  []byte
+	// floor is zero in the first step.
+	floor hlc.Timestamp
+	done  func(*coordinatorpb.ShardResponse)
+	// round is nil once done has run.
+	round      *pollRound
+	routeRetry routing.Retry
+	// leaderWait sums the intervals in which a quorum had the floor. A pause of this node adds only one.
+	leaderWait time.Duration
+}
+
+type pollRound struct {
+	number  int
+	route   *pb.Route
+	reports map[identity.NodeID]*storepb.VoterReport
+	// answered are the reports that have arrived since the voters were last asked.
+	answered []*storepb.VoterReport
+	// leaderTimer is set once a quorum has the floor.
+	leaderTimer env.Timer
+}
+
+func (poll *quorumPoll) start() {
+	round := &pollRound{route: poll.call.job.getRoutes().Find(poll.key), reports: map[identity.NodeID]*storepb.VoterReport{}}
+	poll.call.roundCount++
+	poll.round, round.number = round, poll.call.roundCount
+	if round.route == nil {
+		poll.scheduleRetry(round, &poll.routeRetry, poll.start)
+		return
+	}
+	for _, voter := range round.route.Shard.Replicas {
+		if voter.IsVoter() {
+			poll.askVoter(round, voter.GetReplicaID(), 0, &routing.Retry{})
+		}
+	}
+}
+
+func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, campaignTerm uint64, retry *routing.Retry) {
+	job, descriptor := poll.call.job, round.route.Shard
+	request := &coordinatorpb.ShardRequest{
+		Key: poll.key, End: descriptor.End, GetVoterReport: true, Floor: uint64(poll.floor),
+		QueryLeader: poll.leaderWait > 0, CampaignTerm: campaignTerm,
+	}
+	job.send(voter.GetNode(), round.route, request, watchedTimeout, func(response *coordinatorpb.ShardResponse) {
+		switch {
+		case poll.round != round:
+		case response.VoterReport.CountsFor(descriptor, voter):
+			poll.addReport(round, response.VoterReport)
+		case job.getRoutes().Find(poll.key).GetShard().GetGeneration() != descriptor.Generation:
+			poll.start()
+		default:
+			poll.scheduleRetry(round, retry, func() { poll.askVoter(round, voter, 0, retry) })
+		}
+	})
+}
+
+func (poll *quorumPoll) addReport(round *pollRound, report *storepb.VoterReport) {
+	round.reports[identity.ReplicaID(report.ReplicaId).GetNode()] = report
+	isRejoinNew := poll.call.recordRejoins(report) >= round.number
+	if call := poll.call; poll.floor == 0 {
+		call.minCutoff = max(call.minCutoff, hlc.Timestamp(report.LogTimestamp), hlc.MinValidTimestamp)
+		call.cutoff = max(call.cutoff, call.minCutoff, hlc.Timestamp(report.ClockTimestamp))
+		if round.hasQuorum() {
+			poll.finish(round)
+		}
+		return
+	}
+	if isRejoinNew { // A voter may have lost the floor with its disk since its report, and rejoined without it.
+		poll.start()
+		return
+	}
+	round.answered = append(round.answered, report)
+	if !poll.finishIfFenced(round) && round.leaderTimer == nil && round.hasQuorum() {
+		poll.waitForLeader(round)
+	}
+}
+
+// recordRejoins returns the number of the last round that began before the call knew the rejoins of report.
+func (call *cutoffCall) recordRejoins(report *storepb.VoterReport) int {
+	if checksum := report.RejoinChecksum; checksum != 0 && call.rejoinRounds[checksum] == 0 {
+		if call.rejoinRounds == nil {
+			call.rejoinRounds = map[uint64]int{}
+		}
+		call.rejoinRounds[checksum] = call.roundCount
+	}
+	return call.rejoinRounds[report.RejoinChecksum]
+}
+
+// finishIfFenced reports whether no later write can commit on the shard at or below the call's cutoff.
+func (poll *quorumPoll) finishIfFenced(round *pollRound) bool {
+	call, leaderFloor := poll.call, round.getLeaderFloor()
+	if leaderFloor < call.minCutoff || leaderFloor < call.cutoff && poll.leaderWait < 2*leaderPollInterval {
+		return false
+	}
+	call.cutoff = min(call.cutoff, leaderFloor)
+	poll.finish(round)
+	return true
+}
+
+// waitForLeader has the voters query their leader, and after campaignDelay has one of them replace it.
+func (poll *quorumPoll) waitForLeader(round *pollRound) {
+	round.leaderTimer = poll.scheduleInRound(round, leaderPollInterval, func() {
+		if poll.leaderWait += leaderPollInterval; poll.finishIfFenced(round) {
+			return
+		}
+		answered, candidate := round.answered, round.selectCandidate()
+		round.answered = nil
+		for _, report := range answered {
+			var campaignTerm uint64
+			if report == candidate && poll.leaderWait >= poll.call.campaignDelay {
+				campaignTerm = report.Term
+			}
+			poll.askVoter(round, identity.ReplicaID(report.ReplicaId), campaignTerm, &routing.Retry{})
+		}
+		poll.waitForLeader(round)
+	})
+}
+
+// scheduleRetry does not wait behind the node's other retries, because the cutoff cannot.
+func (poll *quorumPoll) scheduleRetry(round *pollRound, retry *routing.Retry, repeat func()) {
+	poll.scheduleInRound(round, retry.GetBackoff(nil, poll.call.job.coordinator.options.Random.Float64()), repeat)
+}
+
+// scheduleInRound runs callback after delay, unless round or the call has ended.
+func (poll *quorumPoll) scheduleInRound(round *pollRound, delay time.Duration, callback func()) env.Timer {
+	return poll.call.job.coordinator.options.Loop.Schedule(delay, func() {
+		if poll.round == round && !poll.call.job.isCancelled {
+			callback()
+		}
+	})
+}
+
+func (poll *quorumPoll) finish(round *pollRound) {
+	if round.leaderTimer != nil {
+		round.leaderTimer.Cancel()
+	}
+	poll.round = nil
+	poll.done(&coordinatorpb.ShardResponse{CoveredEnd: round.route.Shard.End})
+}
+
+func (round *pollRound) hasQuorum() bool {
+	return round.hasQuorumOf(func(*storepb.VoterReport) bool { return true })
+}
+
+// hasQuorumOf counts the reports that satisfy isMember, and those of parents that have yet to split the
+// shard off. The shard has no vote and no entry on their nodes.
+func (round *pollRound) hasQuorumOf(isMember func(*storepb.VoterReport) bool) bool {
+	return storepb.HasQuorum(round.route.Shard, func(node identity.NodeID) *storepb.VoterReport {
+		if report := round.reports[node]; report != nil && (report.ShardId != round.route.Shard.Id || isMember(report)) {
+			return report
+		}
+		return nil
+	})
+}
+
+// getLeaderFloor returns the highest floor of a leader whose successors all learn the poll's floor, because
+// a quorum had it before voting in a later term.
+func (round *pollRound) getLeaderFloor() hlc.Timestamp {
+	var highest uint64
+	for _, report := range round.reports {
+		if report.ShardId == round.route.Shard.Id && report.LeaderFloor > highest &&
+			round.hasQuorumOf(func(other *storepb.VoterReport) bool { return other.Term <= report.Term }) {
+			highest = report.LeaderFloor
+		}
+	}
+	return hlc.Timestamp(highest)
+}
+
+// selectCandidate returns the report of a responsive voter whose log can win an election, or nil.
+// Coordinators with the same reports select the same voter, so that they do not split the vote.
+func (round *pollRound) selectCandidate() (best *storepb.VoterReport) {
+	for _, report := range round.answered {
+		canWin := report.IsVoter && report.ShardId == round.route.Shard.Id &&
+			round.hasQuorumOf(func(other *storepb.VoterReport) bool {
+				return other.Term <= report.Term && compareLogs(other, report) <= 0
+			})
+		if canWin && (best == nil || isBetterCandidate(report, best)) {
+			best = report
+		}
+	}
+	return best
+}
+
+func isBetterCandidate(left, right *storepb.VoterReport) bool {
+	if left.CanLead != right.CanLead {
+		return left.CanLead
+	}
+	return cmp.Or(compareLogs(left, right), cmp.Compare(left.ReplicaId, right.ReplicaId)) > 0
+}
+
+func compareLogs(left, right *storepb.VoterReport) int {
+	return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// floorQueryTimeout is the least time that a leader, or an election, gets to answer QueryLeaderFloor.
+const floorQueryTimeout = 40 * time.Millisecond
+
+// fenceState is what a replica knows about the timestamps that its leader can still assign.
+type fenceState struct {
+	// The leader of leaderTerm stamps above leaderFloor.
+	leaderTerm  uint64
+	leaderFloor hlc.Timestamp
+	// Since queryTime, the replica has asked the leader of queryTerm to confirm queriedFloor.
+	queryTerm    uint64
+	queriedFloor hlc.Timestamp
+	queryTime    time.Duration
+}
+
+// recordLeaderFloor notes that the leader of term has logged timestamp, or has it as its floor.
+func (fence *fenceState) recordLeaderFloor(term uint64, timestamp hlc.Timestamp) {
+	if term > fence.leaderTerm || term == fence.leaderTerm && timestamp > fence.leaderFloor {
+		fence.leaderTerm, fence.leaderFloor = term, timestamp
+	}
+}
+
+// VoterStatus is what a replica contributes to a cutoff.
+type VoterStatus struct {
+	// MinGeneration is that of the oldest descriptor in whose quorum the replica may count. The quorums
+	// of two consecutive generations intersect, so its log may be one change ahead of that descriptor.
+	MinGeneration uint64
+	// CoversChildren is set if no shard that the replica has yet to split off has run on its node.
+	CoversChildren bool
+	Term           uint64
+	// LeaderFloor is below every write that is sent from now on and commits with a term up to Term.
+	LeaderFloor hlc.Timestamp
+	// LastIndex and LastTerm identify the last entry of the log.
+	LastIndex, LastTerm uint64
+	// IsVoter is set if the applied descriptor lets the replica campaign.
+	IsVoter bool
+	// RejoinChecksum changes when the replica logs a rejoin of any replica.
+	RejoinChecksum uint64
+}
+
+// GetVoterStatus returns false if the replica may have forgotten entries that it acknowledged.
+func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
+	if replica.processReady(); replica.isClosed || !replica.rejoin.IsCurrent() {
+		return VoterStatus{}, false
+	}
+	generation := replica.state.Descriptor.Generation
+	status := VoterStatus{
+		MinGeneration:  generation + uint64(len(replica.descriptorChangeIndexes)),
+		CoversChildren: replica.rejoin.IsCurrentAfterSplit(generation + 1),
+		Term:           replica.hardState.Term,
+		LeaderFloor:    replica.getLeaderFloor(),
+		IsVoter:        replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter(),
+	}
+	status.LastIndex, status.LastTerm = replica.getLastEntry()
+	for _, record := range replica.loggedRejoins {
+		status.RejoinChecksum += record.Timestamp
+	}
+	if status.CoversChildren {
+		status.MinGeneration = max(status.MinGeneration-1, generation)
+	}
+	return status, true
+}
+
+// getCommitTerm returns the term of the last entry that is known to be committed, or zero.
+func (replica *Replica) getCommitTerm() uint64 {
+	term, _ := replica.group.Term(replica.hardState.Commit)
+	return term
+}
+
+// getLeaderFloor returns zero until an entry of the current term is committed. Before that, a deposed
+// leader of any earlier term can log a write that a later leader commits.
+func (replica *Replica) getLeaderFloor() hlc.Timestamp {
+	switch term := replica.hardState.Term; {
+	case replica.getCommitTerm() != term:
+		return 0
+	case replica.leadership != nil:
+		return max(replica.host.GetFloor(), replica.highestLogTimestamp)
+	case replica.fence.leaderTerm == term:
+		return max(replica.fence.leaderFloor, replica.state.HighestTimestamp)
+	}
+	return replica.state.HighestTimestamp
+}
+
+// QueryLeaderFloor sends the node's floor to the leader, whose answer raises VoterStatus.LeaderFloor.
+// If the leader of campaignTerm, or its election, has left such queries unanswered, the replica
+// campaigns without a PreVote. campaignTerm may be zero.
+func (replica *Replica) QueryLeaderFloor(campaignTerm uint64) {
+	if replica.processReady(); replica.isClosed || replica.leadership != nil || !replica.rejoin.IsCurrent() {
+		return
+	}
+	fence, term, now := &replica.fence, replica.hardState.Term, replica.host.Loop.GetMonotonicTime()
+	if fence.queryTerm != term || replica.getLeaderFloor() >= fence.queriedFloor {
+		fence.queryTerm, fence.queriedFloor, fence.queryTime = term, replica.host.GetFloor(), now
+	}
+	// The timeout doubles with each term that has committed nothing, so that slow elections finish.
+	timeout := replica.scaleElectionTimeout(floorQueryTimeout, int(term-replica.getCommitTerm())-1)
+	if term == campaignTerm && now-fence.queryTime >= timeout {
+		replica.host.stats.Campaigns++
+		replica.runCampaignStep(func() {
+			// A heartbeat from no one makes Raft a follower, which MsgTimeoutNow turns into a candidate.
+			replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: &term})
+			replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(replica.id))})
+		})
+	} else if replica.leaderID != 0 {
+		replica.sendMessage(replica.leaderID, &Message{Kind: KindLeaderQuery, Term: term})
+	} else {
+		replica.QueryLeader()
+	}
+}
