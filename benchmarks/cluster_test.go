@@ -12,7 +12,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
-	"github.com/wilvane/tidemark/internal/cli"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
@@ -29,7 +28,7 @@ var (
 	basePort = flag.Int("base-port", 0, "the first node's port, for profiling (default: free ports)")
 )
 
-func TestMain(m *testing.M) { localtest.RunMain(m, cli.Run) }
+func TestMain(m *testing.M) { localtest.RunMain(m, runCommand) }
 
 // testCluster is a running cluster with each of its interfaces.
 type testCluster struct {

@@ -135,11 +135,17 @@ func (cluster *testCluster) loadRows(b *testing.B) {
 	require.NoError(b, group.Wait())
 }
 
-// measureCalls reports the call rate, the latency, and the CPU time of all five nodes per call.
 func (cluster *testCluster) measureCalls(b *testing.B, concurrency int, call func(context.Context) error) {
 	cluster.refreshRoutes(b)
+	measureCalls(b, concurrency, cluster.database.GetCPUTime, call)
+}
+
+// measureCalls reports the call rate, the latency, and the CPU time of all five servers per call.
+func measureCalls(
+	b *testing.B, concurrency int, getCPUTime func(context.Context) (time.Duration, error), call func(context.Context) error,
+) {
 	latencies := make([]time.Duration, b.N)
-	startCPUTime, err := cluster.database.GetCPUTime(b.Context())
+	startCPUTime, err := getCPUTime(b.Context())
 	require.NoError(b, err)
 	var callCount atomic.Int64
 	group, ctx := errgroup.WithContext(b.Context())
@@ -158,7 +164,7 @@ func (cluster *testCluster) measureCalls(b *testing.B, concurrency int, call fun
 	}
 	require.NoError(b, group.Wait())
 	b.StopTimer()
-	endCPUTime, err := cluster.database.GetCPUTime(b.Context())
+	endCPUTime, err := getCPUTime(b.Context())
 	require.NoError(b, err)
 	slices.Sort(latencies)
 	b.ReportMetric(0, "ns/op")
