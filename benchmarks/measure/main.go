@@ -27,6 +27,7 @@ type options struct {
 	seed                        uint64
 	serverCores, generatorCores string
 	usesTLS                     bool
+	postgresWorkerCount         uint8
 	clusterDirectory            string
 	extraServerFlags            []string
 	extraWorkloadFlags          []string
@@ -66,6 +67,7 @@ func parseOptions(arguments []string) (*options, error) {
 	flags.IntVar(&parsed.nodeCount, "nodes", parsed.nodeCount, "the number of nodes; the rate and the shards are in proportion")
 	flags.IntVar(&parsed.clientCount, "clients", parsed.clientCount, "the number of clients, over all generators")
 	flags.Int64Var(&parsed.nodeMemoryMiB, "node-memory-mib", parsed.nodeMemoryMiB, "each node's --memory; 0 divides half of the machine's")
+	flags.Uint8Var(&parsed.postgresWorkerCount, "postgres-workers", 0, "PostgreSQL's concurrent statements of each type (default: 4)")
 	flags.BoolVar(&parsed.usesTLS, "tls", false, "use mutual TLS between all processes")
 	flags.StringVar(&parsed.clusterDirectory, "dir", "", "keep each server's stopped cluster under this directory, and reuse it")
 	flags.StringArrayVar(&parsed.extraServerFlags, "server-flag", nil, "a further flag of 'local start'; repeatable")

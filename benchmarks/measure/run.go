@@ -45,7 +45,9 @@ func runCommand(ctx context.Context, cores string, arguments ...string) ([]byte,
 func (run *run) measureServer(ctx context.Context, temporaryDirectory string) (_ *workload.Report, err error) {
 	timeFlags := []string{"--warm-up=" + run.warmUp.String(), "--duration=" + run.duration.String()}
 	if run.servers[run.serverIndex] == postgresServer {
-		return run.readReport(ctx, run.getTrafficFlags(), timeFlags, []string{"--preload=" + run.preload.String(), "--cores=" + run.serverCores})
+		return run.readReport(ctx, run.getTrafficFlags(), timeFlags, []string{
+			"--preload=" + run.preload.String(), "--cores=" + run.serverCores, fmt.Sprint("--workers=", run.postgresWorkerCount),
+		})
 	}
 	if run.endpoints != "" {
 		run.connectionFlags = []string{"--endpoints=" + run.endpoints}
