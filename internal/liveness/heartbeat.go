@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -15,9 +16,26 @@ const (
 	RestrictionDiskStalled Restriction = 1 << iota // A log sync takes too long.
 	RestrictionClockOffset                         // The clock is too far from the peers' median.
 	RestrictionDraining                            // An operator is stopping or removing the node.
+	RestrictionSlowLoop                            // The process is stopped or starved repeatedly.
+	RestrictionSlowDisk                            // Log syncs take much longer than the peers'.
+	RestrictionSlowNetwork                         // Round trips take much longer than the peers'.
+
+	// RestrictionsDegraded are the symptoms of a node that is slower than its peers.
+	RestrictionsDegraded = RestrictionDiskStalled | RestrictionSlowLoop | RestrictionSlowDisk | RestrictionSlowNetwork
 )
 
-const heartbeatBytes = 58
+// ListNames returns the names of the restrictions in the set.
+func (restrictions Restriction) ListNames() (names []string) {
+	for index, name := range [...]string{"disk stalled", "clock wrong", "draining", "slow process", "slow disk", "slow network"} {
+		if restrictions&(1<<index) != 0 {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+const heartbeatBytes = 82
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -32,18 +50,21 @@ type heartbeat struct {
 	echoTime, holdDelay time.Duration
 	// silence is holdDelay without the time for which the sender was paused.
 	silence time.Duration
-	// stall is the longest recent delay of the sender's loop, and syncDelay its Options.GetSyncDelay.
-	stall, syncDelay time.Duration
+	report  healthReport
 }
 
 func (message heartbeat) appendEncoded(buffer []byte) []byte {
+	report := &message.report
 	var flags byte
 	if message.isPeriodic {
 		flags = 1
 	}
 	buffer = append(buffer, flags, byte(message.restrictions))
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
-	for _, value := range [...]time.Duration{message.sendTime, message.echoTime, message.holdDelay, message.silence, message.stall, message.syncDelay} {
+	for _, value := range [...]time.Duration{
+		message.sendTime, message.echoTime, message.holdDelay, message.silence,
+		report.stall, report.syncDelay, report.recent[0], report.recent[1], report.recent[2],
+	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
 	}
 	return buffer
@@ -62,8 +83,9 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		echoTime:     readDuration(18),
 		holdDelay:    readDuration(26),
 		silence:      readDuration(34),
-		stall:        readDuration(42),
-		syncDelay:    readDuration(50),
+		report: healthReport{
+			stall: readDuration(42), syncDelay: readDuration(50), recent: latencies{readDuration(58), readDuration(66), readDuration(74)},
+		},
 	}
 	return message, message.silence >= 0
 }

@@ -1,4 +1,4 @@
-// Package liveness detects failed peers, with one exchange of heartbeats per pair of nodes
+// Package liveness detects failed and degraded nodes, with one exchange of heartbeats per pair of nodes
 // however many shards they share. It also estimates the peers' median clock.
 //
 // Its results only affect availability: no answer to a client depends on them being right.
@@ -20,11 +20,10 @@ import (
 const (
 	// HeartbeatInterval is the time between heartbeats to a watched peer.
 	HeartbeatInterval = 100 * time.Millisecond
-	// Timeout is the silence after which a peer is down, unless most nodes stall.
-	Timeout = 500 * time.Millisecond
+	// Timeout is the silence after which a peer is down, unless most nodes are slow. It exceeds the gap that
+	// one TCP retransmission timeout of 200 ms leaves between two heartbeats.
+	Timeout = 350 * time.Millisecond
 
-	// roundTripWeight is the number of recent heartbeats that the average follows.
-	roundTripWeight = 4
 	// distantPast is an active time that is older than every timeout.
 	distantPast = -time.Hour
 )
@@ -59,10 +58,12 @@ type Stats struct {
 	WatchedCount, LiveCount int
 	// DownEventCount is the number of times that a peer was declared down.
 	DownEventCount uint64
+	// DemotionCount is the number of times that this node became slower than its peers.
+	DemotionCount uint64
 	// PausedTime is the total time by which the loop ran the monitor's timer late.
 	PausedTime time.Duration
-	// Timeout is the current timeout, and CommonStall the result of GetCommonStall.
-	Timeout, CommonStall time.Duration
+	// Timeout is the result of GetTimeout.
+	Timeout time.Duration
 	// RoundTrip is the result of GetRoundTrip.
 	RoundTrip time.Duration
 	// ClockOffset is the local wall time minus the median.
@@ -83,10 +84,13 @@ type peer struct {
 	// Both are valid if hasEcho.
 	echoTime, arrivalTime time.Duration
 	hasEcho               bool
-	// stall and syncDelay are those of the last heartbeat.
-	stall, syncDelay time.Duration
-	// roundTrip is a moving average, which includes the wait for both loops.
-	roundTrip time.Duration
+	// report is that of the last heartbeat.
+	report healthReport
+	// roundTrip includes the wait for both loops. roundTripSample is the longest one since the last tick.
+	roundTrip       estimator
+	roundTripSample time.Duration
+	// upTime is this node's uptime when the peer last came up, restarted or had a stalled disk, or zero.
+	upTime time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
 	wallOrigin hlc.Timestamp
 }
@@ -100,8 +104,8 @@ type Monitor struct {
 	restrictions Restriction
 	nextTickTime time.Duration
 	hasTicked    bool
-	stall        recentMaximum
-	syncDelay    time.Duration
+	startTime    time.Duration
+	health       health
 	stats        Stats
 	buffer       []byte
 	wallTimes    []hlc.Timestamp
@@ -114,6 +118,7 @@ func New(options Options) *Monitor {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	monitor := &Monitor{options: options, peers: map[identity.NodeID]*peer{}, stats: Stats{Timeout: Timeout}}
+	monitor.startTime = options.Loop.GetMonotonicTime()
 	options.Transport.Register(transport.ChannelLiveness, monitor.receiveHeartbeat)
 	options.Transport.SubscribeDisconnect(monitor.handleDisconnect)
 	monitor.scheduleTick()
@@ -157,7 +162,7 @@ func (monitor *Monitor) IsLive(node identity.NodeID) bool {
 // IsSilent reports whether node would be down under the shortest timeout, however most nodes stall.
 func (monitor *Monitor) IsSilent(node identity.NodeID) bool {
 	state := monitor.peers[node]
-	return state != nil && !monitor.isResponsive(state, Timeout)
+	return state != nil && monitor.getRemainingTime(state, Timeout) <= 0
 }
 
 // IsOneWay reports whether node is heard, but is down because it does not hear this node.
@@ -242,36 +247,45 @@ func (monitor *Monitor) runTick() {
 	monitor.stats.PausedTime += stall
 	monitor.scheduleTick()
 	// The first tick also waits for the node's recovery.
-	if monitor.hasTicked {
-		monitor.stall.addSample(stall, now)
+	if !monitor.hasTicked {
+		monitor.hasTicked, stall = true, 0
+		monitor.startTime = now
 	}
-	monitor.hasTicked = true
-	monitor.updateTimeout()
-	for _, state := range monitor.sortedPeers {
-		if state.watchCount > 0 && !monitor.isResponsive(state, monitor.stats.Timeout) {
-			monitor.setLive(state, false)
-		}
-	}
+	restrictions := monitor.restrictions&RestrictionDraining | monitor.updateHealth(stall)
+	monitor.expirePeers()
 	monitor.updateClockReference()
-	restrictions := monitor.restrictions & RestrictionDraining
 	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
 		restrictions |= RestrictionClockOffset
-	}
-	if monitor.options.GetSyncDelay != nil {
-		monitor.syncDelay = monitor.options.GetSyncDelay()
-	}
-	if monitor.isDiskStalled() {
-		restrictions |= RestrictionDiskStalled
 	}
 	monitor.setRestrictions(restrictions)
 	monitor.sendHeartbeats()
 }
 
-// isResponsive rounds each timeout to the nearest tick. It allows confirmedAt one more interval,
+// expirePeers declares the silent peers down. It runs again at the first timeout before the next tick, so
+// that all followers of a failed leader notice at the same time.
+func (monitor *Monitor) expirePeers() {
+	tickDelay := monitor.nextTickTime - monitor.options.Loop.GetMonotonicTime()
+	delay := tickDelay
+	for _, state := range monitor.sortedPeers {
+		if state.watchCount == 0 || !state.isLive {
+			continue
+		}
+		if remaining := monitor.getRemainingTime(state, monitor.stats.Timeout); remaining > 0 {
+			delay = min(delay, remaining)
+		} else {
+			monitor.setLive(state, false)
+			monitor.sendHeartbeat(state, false) // The peer may still hear this node.
+		}
+	}
+	if delay < tickDelay {
+		monitor.options.Loop.Schedule(delay, monitor.expirePeers)
+	}
+}
+
+// getRemainingTime returns the time until a peer exceeds timeout. It allows confirmedAt one more interval,
 // for which the peer may hold a confirmation.
-func (monitor *Monitor) isResponsive(state *peer, timeout time.Duration) bool {
-	now := monitor.getActiveTime() + HeartbeatInterval/2
-	return now-state.heardAt < timeout && now-state.confirmedAt < timeout+HeartbeatInterval
+func (monitor *Monitor) getRemainingTime(state *peer, timeout time.Duration) time.Duration {
+	return min(state.heardAt, state.confirmedAt+HeartbeatInterval) + timeout - monitor.getActiveTime()
 }
 
 // updateClockReference takes the median of the own and the peers' wall times. A peer that is down
@@ -306,10 +320,8 @@ func (monitor *Monitor) setRestrictions(restrictions Restriction) {
 		return
 	}
 	monitor.restrictions = restrictions
-	monitor.options.Logger.Info("leadership eligibility changed",
-		"disk_stalled", restrictions&RestrictionDiskStalled != 0,
-		"clock_offset_exceeded", restrictions&RestrictionClockOffset != 0,
-		"draining", restrictions&RestrictionDraining != 0,
+	monitor.options.Logger.Info("leadership eligibility changed", "restrictions", restrictions.ListNames(),
+		"loop_delay", monitor.health.loop.sustained, "sync_delay", monitor.health.disk.sustained, "round_trip", monitor.stats.RoundTrip,
 		"clock_offset", monitor.stats.ClockOffset)
 	monitor.publishEvent(monitor.options.NodeID, EventEligibility)
 }
@@ -320,6 +332,7 @@ func (monitor *Monitor) setLive(state *peer, isLive bool) {
 	}
 	state.isLive = isLive
 	if isLive {
+		state.upTime = monitor.getUptime()
 		monitor.options.Logger.Info("peer is up", "peer", state.node)
 		monitor.publishEvent(state.node, EventUp)
 		return
@@ -356,8 +369,7 @@ func (monitor *Monitor) sendHeartbeat(state *peer, isPeriodic bool) {
 		sendTime:     monitor.options.Loop.GetMonotonicTime(),
 		holdDelay:    -1,
 		silence:      -distantPast,
-		stall:        monitor.stall.value,
-		syncDelay:    monitor.syncDelay,
+		report:       monitor.health.report,
 	}
 	if state.hasEcho {
 		message.echoTime, message.holdDelay = state.echoTime, message.sendTime-state.arrivalTime
@@ -386,7 +398,7 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
 	haveRestrictionsChanged := state.restrictions != message.restrictions
 	state.bootID, state.restrictions = bootID, message.restrictions
-	state.stall, state.syncDelay = min(message.stall, maxStall), min(message.syncDelay, maxStall)
+	state.report = message.report
 	state.heardAt, state.confirmedAt = now, max(state.confirmedAt, now-message.silence)
 	state.hasEcho, state.echoTime, state.arrivalTime = true, message.sendTime, arrivalTime
 	monitor.estimateClock(state, message, arrivalTime)
@@ -394,13 +406,17 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 		monitor.sendHeartbeat(state, false)
 	}
 
+	if hasRestarted || message.restrictions&RestrictionDiskStalled != 0 {
+		state.upTime = monitor.getUptime()
+	}
 	if hasRestarted {
+		state.roundTrip = estimator{}
 		monitor.publishEvent(from, EventRestarted)
 	}
-	switch timeout := monitor.stats.Timeout - HeartbeatInterval/2; {
+	switch timeout := monitor.stats.Timeout; {
 	case !state.isLive:
-		monitor.setLive(state, message.silence < timeout)
-	case message.holdDelay >= 0 && now-state.confirmedAt >= timeout:
+		monitor.setLive(state, message.silence < timeout-latencyMargin)
+	case message.holdDelay >= 0 && now-state.confirmedAt >= timeout-latencyMargin:
 		// The peer has just declared this node down.
 		monitor.setLive(state, false)
 	case haveRestrictionsChanged:
@@ -416,11 +432,11 @@ func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTim
 	if message.holdDelay < 0 || roundTrip < 0 {
 		return
 	}
-	state.roundTrip += (min(roundTrip, Timeout) - state.roundTrip) / roundTripWeight
+	state.roundTripSample = max(state.roundTripSample, min(roundTrip, maxStall))
 	switch {
 	case roundTrip <= maxRoundTrip:
 		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
-	case state.wallOrigin == 0 && roundTrip <= maxRoundTrip+monitor.stall.value+state.stall:
+	case state.wallOrigin == 0 && roundTrip <= maxRoundTrip+monitor.health.report.stall+state.report.stall:
 		wallTime := hlc.FromTime(monitor.options.Loop.GetWallTime())
 		state.wallOrigin = min(max(wallTime, message.wallTime), message.wallTime.Add(roundTrip)).Add(-arrivalTime)
 	}

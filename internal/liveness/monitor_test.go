@@ -147,7 +147,7 @@ func TestTimeoutGrowsOnlyWhileThreeNodesStall(t *testing.T) {
 		require.True(t, stallNode(3))
 		require.False(t, stallNode(2))
 		require.Equal(t, Timeout, nodes[5].GetStats().Timeout, "a node that does not stall")
-		world.RunFor(maxStallLifetime)
+		world.RunFor(3 * Probation)
 		require.True(t, nodes[5].IsStable(2))
 		require.True(t, stallNode(2))
 	})

@@ -102,7 +102,7 @@ func (replica *Replica) scaleElectionTimeout(timeout time.Duration, attemptCount
 // getStallAllowance returns what a timeout adds for one round trip. It is zero unless most nodes
 // stall for so long that the failure detector's timeout grows.
 func (replica *Replica) getStallAllowance() time.Duration {
-	return max(0, 2*replica.host.Liveness.GetCommonStall()-liveness.Timeout)
+	return replica.host.Liveness.GetTimeout() - liveness.Timeout
 }
 
 func (replica *Replica) getCampaignBackoff() time.Duration {

@@ -40,15 +40,10 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 
 // canSucceed reports whether follower could take over without a long pause in writes.
 func (replica *Replica) canSucceed(follower *follower) bool {
-	// Disks that stall together are noticed at the same time, before their nodes have heard of each other's.
-	monitor := replica.host.Liveness
-	if monitor.GetRestrictions(replica.host.Node) == liveness.RestrictionDiskStalled && !monitor.HasFasterDisk(follower.id.GetNode()) {
-		return false
-	}
 	role := replica.state.Descriptor.FindReplica(follower.id.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
 		follower.isVerified && replica.leadership.isKeepingUp(follower) &&
-		monitor.CanLead(follower.id.GetNode())
+		replica.host.Liveness.CanLead(follower.id.GetNode())
 }
 
 // isBetterSuccessor puts the followers that lag or have just stalled last.

@@ -15,7 +15,6 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -214,7 +213,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 // describeReplicas returns the fields of the node's status that only the loop can read.
 func (server *Server) describeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.isStopping.Load() && server.node.Directory.CheckReadiness() == nil}
-	status.LeadRestriction = describeRestrictions(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID))
+	status.LeadRestriction = strings.Join(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID).ListNames(), ", ")
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount
@@ -240,17 +239,4 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 		status.IsReady = false
 	}
 	return status
-}
-
-func describeRestrictions(restrictions liveness.Restriction) string {
-	var names []string
-	for restriction, name := range map[liveness.Restriction]string{
-		liveness.RestrictionDiskStalled: "disk stalled", liveness.RestrictionClockOffset: "clock wrong", liveness.RestrictionDraining: "draining",
-	} {
-		if restrictions&restriction != 0 {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return strings.Join(names, ", ")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,9 +52,14 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge := func(name, help string, value float64) { emit(prometheus.GaugeValue, name, help, value) }
 	status := sample.status
 	emitGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
-	emitGauge("can_lead", "0 while the node drains, its disk stalls or its clock is wrong.", convertBool(status.LeadRestriction == ""))
-	emitGauge("disk_stalled", "1 while a log sync takes over 500 ms, or over 300 ms and twice as long as on most peers.",
+	emitGauge("can_lead", "0 while the node drains, is degraded or has a wrong clock.", convertBool(status.LeadRestriction == ""))
+	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms, and three times as long as on its peers.",
 		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
+	degraded := prometheus.NewDesc(metricPrefix+"degraded", "1 while the node is much slower than its peers.", []string{"symptom"}, nil)
+	for _, symptom := range liveness.RestrictionsDegraded.ListNames() {
+		hasSymptom := slices.Contains(sample.liveness.Restrictions.ListNames(), symptom)
+		output <- prometheus.MustNewConstMetric(degraded, prometheus.GaugeValue, convertBool(hasSymptom), symptom)
+	}
 	emit(prometheus.CounterValue, "corrupt_replicas_total", "Corrupt or missing tables, manifests and log data found.", float64(sample.corruptionCount))
 	emitGauge("replicas", "Replicas of data shards on this node.", float64(status.ReplicaCount))
 	emitGauge("leaders", "Data shards that this node leads.", float64(status.LeaderCount))

@@ -161,9 +161,8 @@ func (store *Store) Close() error {
 	return errors.Join(store.log.Close(), store.engine.Close())
 }
 
-// GetSyncDelay returns the age of the log write in progress, or the duration of a recent one if
-// that is longer. Otherwise nodes whose disks are all slow would pass each leadership around.
-func (store *Store) GetSyncDelay() time.Duration { return store.log.EstimateSyncDuration() }
+// GetSyncDelay returns the age of the log write in progress, or zero.
+func (store *Store) GetSyncDelay() time.Duration { return store.log.GetSyncDelay() }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
 func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {

@@ -1,0 +1,182 @@
+package liveness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// Each node measures the latencies of its loop, its disk and its network, and sends them with its heartbeats.
+// What quorumSize nodes reach is the common value: its cause is the load or the hosts, and a new leader would be
+// as slow. A node far above the common value is degraded, and restricts itself. Timeouts grow with the common value.
+// See journal/degraded-nodes.md.
+
+const (
+	// quorumSize is a majority of one shard's voters.
+	quorumSize = 3
+	// A latency is tolerated up to toleranceFactor times the common value, plus latencyMargin.
+	toleranceFactor = 3
+	latencyMargin   = 20 * time.Millisecond
+	// Probation is how long a node must be healthy before it gets leaderships back. It doubles with each
+	// relapse up to maxProbation, because a node may be slow only while it leads.
+	Probation    = 10 * time.Second
+	maxProbation = 16 * Probation
+	// maxStall bounds the timeout.
+	maxStall = 10 * time.Second
+)
+
+// latencies has one element for each of slowRestrictions.
+type latencies [len(slowRestrictions)]time.Duration
+
+// slowRestrictions begins with the loop, because the other latencies include the wait for it.
+var slowRestrictions = [...]Restriction{RestrictionSlowLoop, RestrictionSlowDisk, RestrictionSlowNetwork}
+
+// healthReport is what a node tells its peers about itself.
+type healthReport struct {
+	// stall is the longest delay of the loop, which decays over Probation. syncDelay is the age of the log write in progress.
+	stall, syncDelay time.Duration
+	recent           latencies
+}
+
+// health is the own node's state.
+type health struct {
+	report     healthReport
+	loop, disk estimator
+	// symptoms stay set until recoveryTime, a monotonic time that is probation after they were last observed.
+	symptoms                Restriction
+	recoveryTime, probation time.Duration
+}
+
+// GetTimeout returns the current silence after which a peer is down. It is at least Timeout.
+func (monitor *Monitor) GetTimeout() time.Duration { return monitor.stats.Timeout }
+
+// GetRoundTrip returns the recent time in which this node's loop gets answers from half of its live peers.
+func (monitor *Monitor) GetRoundTrip() time.Duration { return monitor.stats.RoundTrip }
+
+// IsDegraded reports whether node, which may be the own node, is much slower than its peers or on probation for that.
+func (monitor *Monitor) IsDegraded(node identity.NodeID) bool {
+	return monitor.GetRestrictions(node)&RestrictionsDegraded != 0
+}
+
+// IsStable reports whether node can lead, and has been live for Probation. A peer that came up
+// soon after this node, as when a whole cluster starts, waits only as long as it was late.
+func (monitor *Monitor) IsStable(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return monitor.CanLead(node) && (state == nil || monitor.getUptime()-state.upTime >= min(Probation, state.upTime))
+}
+
+func (monitor *Monitor) getUptime() time.Duration {
+	return monitor.options.Loop.GetMonotonicTime() - monitor.startTime
+}
+
+// updateHealth takes one tick's samples, of which stall is the tick's own delay. It returns the node's symptoms.
+func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
+	health, report := &monitor.health, &monitor.health.report
+	if monitor.options.GetSyncDelay != nil {
+		report.syncDelay = monitor.options.GetSyncDelay()
+	}
+	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
+	health.loop.addSample(stall)
+	health.disk.addSample(report.syncDelay)
+	network := monitor.estimateNetwork()
+	monitor.stats.RoundTrip = network.sustained
+
+	// A node that does not stall keeps a short timeout, so that a majority of such nodes replaces a leader that does.
+	commonStall := monitor.findCommonValue(report.stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })
+	monitor.stats.Timeout = max(Timeout, 2*HeartbeatInterval+toleranceFactor*max(min(report.stall, commonStall), network.recent))
+
+	var observed Restriction
+	for index, own := range [...]estimate{health.loop.estimate, health.disk.estimate, network} {
+		if loopDelay := report.stall + commonStall; slowRestrictions[index] != RestrictionSlowLoop {
+			own = estimate{max(0, own.sustained-loopDelay), max(0, own.recent-commonStall)}
+		}
+		report.recent[index] = own.recent
+		common := monitor.findCommonValue(own.recent, func(state *peer) (time.Duration, bool) {
+			return state.report.recent[index], state.isLive
+		})
+		if observed == 0 && own.sustained > toleranceFactor*common+latencyMargin {
+			observed = slowRestrictions[index]
+		}
+	}
+	monitor.updateProbation(observed)
+
+	// A sync that makes no progress counts as soon as a silent loop would.
+	commonDelay := monitor.findCommonValue(report.syncDelay, func(state *peer) (time.Duration, bool) {
+		return state.report.syncDelay, state.isLive
+	})
+	if report.syncDelay > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonDelay, report.stall)) {
+		return health.symptoms | RestrictionDiskStalled
+	}
+	return health.symptoms
+}
+
+func decayStall(stall time.Duration) time.Duration {
+	return stall - stall/(Probation/HeartbeatInterval)
+}
+
+// estimateNetwork samples each peer's round trip, and returns the lower median of the live peers. A slow peer
+// therefore raises only its own result.
+func (monitor *Monitor) estimateNetwork() estimate {
+	now := monitor.getActiveTime()
+	for _, state := range monitor.sortedPeers {
+		state.report.stall = decayStall(state.report.stall)
+		if state.isLive {
+			// Each side holds a confirmation for up to one interval. One that is older is lost or still under way.
+			state.roundTrip.addSample(max(state.roundTripSample, now-state.confirmedAt-2*HeartbeatInterval))
+		}
+		state.roundTripSample = 0
+	}
+	findMedian := func(getValue func(estimate) time.Duration) time.Duration {
+		values := monitor.sortValues(0, func(state *peer) (time.Duration, bool) { return getValue(state.roundTrip.estimate), state.isLive })
+		return values[len(values)/2]
+	}
+	return estimate{
+		sustained: findMedian(func(peer estimate) time.Duration { return peer.sustained }),
+		recent:    findMedian(func(peer estimate) time.Duration { return peer.recent }),
+	}
+}
+
+func (monitor *Monitor) updateProbation(observed Restriction) {
+	health, now := &monitor.health, monitor.options.Loop.GetMonotonicTime()
+	if observed != 0 {
+		if health.symptoms == 0 {
+			if now-health.recoveryTime > maxProbation {
+				health.probation = 0
+			}
+			health.probation = min(max(2*health.probation, Probation), maxProbation)
+			monitor.stats.DemotionCount++
+		}
+		health.symptoms, health.recoveryTime = observed, now+health.probation
+		return
+	}
+	degradedCount := 1
+	for _, state := range monitor.sortedPeers {
+		if state.isLive && state.restrictions&RestrictionsDegraded != 0 {
+			degradedCount++
+		}
+	}
+	// Probation never excludes a majority of a shard's voters.
+	if health.symptoms != 0 && (now >= health.recoveryTime || degradedCount >= quorumSize) {
+		health.symptoms, health.recoveryTime = 0, now
+	}
+}
+
+// findCommonValue returns the highest value that quorumSize nodes reach, or half of fewer nodes.
+func (monitor *Monitor) findCommonValue(own time.Duration, getValue func(*peer) (value time.Duration, isValid bool)) time.Duration {
+	values := monitor.sortValues(own, getValue)
+	return values[len(values)-min(quorumSize, (len(values)+1)/2)]
+}
+
+// sortValues returns own and the peers' valid values. The result is valid until the next call.
+func (monitor *Monitor) sortValues(own time.Duration, getValue func(*peer) (value time.Duration, isValid bool)) []time.Duration {
+	values := append(monitor.durations[:0], own)
+	for _, state := range monitor.sortedPeers {
+		if value, isValid := getValue(state); isValid {
+			values = append(values, value)
+		}
+	}
+	monitor.durations = values
+	slices.Sort(values)
+	return values
+}

@@ -1,0 +1,106 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// slowDown gives a node the fault that causes symptom, until repair is called.
+func slowDown(world *simenv.World, nodes []*testNode, id identity.NodeID, symptom Restriction) (repair func()) {
+	node := nodes[id]
+	switch symptom {
+	case RestrictionSlowDisk:
+		node.syncDelay = 50 * time.Millisecond
+		return func() { node.syncDelay = 0 }
+	case RestrictionSlowNetwork:
+		for peer := range nodes {
+			world.SetLinkConditions(id, identity.NodeID(peer),
+				simenv.Conditions{Latency: simenv.Latency{Min: 60 * time.Millisecond, Max: 61 * time.Millisecond}})
+		}
+		return world.Heal
+	default:
+		isRepaired := false
+		var pause func()
+		pause = func() {
+			if !isRepaired {
+				node.process.Pause()
+				world.Schedule(200*time.Millisecond, node.process.Resume)
+				world.Schedule(time.Second, pause)
+			}
+		}
+		pause()
+		return func() { isRepaired = true }
+	}
+}
+
+func runSymptoms(t *testing.T, check func(t *testing.T, world *simenv.World, nodes []*testNode, symptom Restriction)) {
+	for _, symptom := range slowRestrictions {
+		t.Run(symptom.ListNames()[0], func(t *testing.T) {
+			runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) { check(t, world, nodes, symptom) })
+		})
+	}
+}
+
+func TestTwoSlowNodesAreDegradedUntilTheyHaveStayedHealthy(t *testing.T) {
+	runSymptoms(t, func(t *testing.T, world *simenv.World, nodes []*testNode, symptom Restriction) {
+		for _, probation := range []time.Duration{Probation, 2 * Probation} {
+			repairFirst, repairSecond := slowDown(world, nodes, 1, symptom), slowDown(world, nodes, 2, symptom)
+			world.RunFor(4500 * time.Millisecond)
+			for _, node := range nodes[1:] {
+				for index, expected := range []Restriction{symptom, symptom, 0, 0, 0} {
+					require.Equal(t, expected, node.GetRestrictions(identity.NodeID(index+1)), "node %d", index+1)
+				}
+			}
+			repairFirst()
+			repairSecond()
+			world.RunFor(probation - time.Second)
+			require.True(t, nodes[5].IsDegraded(1) && !nodes[5].CanLead(1))
+			world.RunFor(5 * time.Second)
+			require.True(t, nodes[5].IsStable(1) && nodes[5].IsStable(2))
+		}
+	})
+}
+
+func TestNoNodeIsDegradedIfMostAreSlow(t *testing.T) {
+	for _, slowCount := range []identity.NodeID{3, 5} {
+		runSymptoms(t, func(t *testing.T, world *simenv.World, nodes []*testNode, symptom Restriction) {
+			for id := range slowCount {
+				slowDown(world, nodes, id+1, symptom)
+				world.RunFor(50 * time.Millisecond)
+			}
+			world.RunFor(20 * time.Second)
+			for _, node := range nodes[1:] {
+				require.Zero(t, node.GetStats().DemotionCount)
+			}
+		})
+	}
+}
+
+func TestShortSlowdownDegradesNoNode(t *testing.T) {
+	runSymptoms(t, func(t *testing.T, world *simenv.World, nodes []*testNode, symptom Restriction) {
+		for range 5 {
+			repair := slowDown(world, nodes, 1, symptom)
+			world.RunFor(700 * time.Millisecond)
+			repair()
+			world.RunFor(5 * time.Second)
+		}
+		require.Zero(t, nodes[1].GetStats().DemotionCount)
+	})
+}
+
+func TestDisksThatStallTogetherRestrictNoNode(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for range 300 {
+			world.RunFor(10 * time.Millisecond)
+			for _, node := range nodes[1:] {
+				node.syncDelay += 10 * time.Millisecond
+				require.Empty(t, node.events)
+			}
+		}
+	})
+}
