@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -38,6 +39,15 @@ func (batch *Batch) SetCutoff(cutoff Timestamp) {
 		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0; omit SetCutoff for the default cutoff")
 	}
 	batch.cutoff = cutoff
+}
+
+// SetRetention makes the range deletes remove the rows that were last written at least retention ago, by this
+// machine's clock. Write refuses a retention below one second, such as an unset one or a number without its unit.
+func (batch *Batch) SetRetention(retention time.Duration) {
+	if retention < time.Second {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "retention is %s, expected at least 1s", retention)
+	}
+	batch.cutoff = NewTimestamp(time.Now().Add(-retention))
 }
 
 // RequireTimestamp applies the batch only if the visible version of key has the given timestamp.

@@ -46,3 +46,22 @@ func TestRetentionMayReachBefore2020(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, hlc.MinValidTimestamp, cluster.waitForWrites(t, 1)[0].Cutoff)
 }
+
+func TestRetentionMustBePositive(t *testing.T) {
+	cluster := startScriptedCluster(t, acknowledgeWrite)
+	client := cluster.dial(t, Options{})
+	expireRows := func(retention time.Duration) error {
+		var batch Batch
+		batch.DeleteRange(NewPrefixSpan([]byte("t/")))
+		batch.SetRetention(retention)
+		_, err := client.Write(t.Context(), &batch)
+		return err
+	}
+	for _, retention := range []time.Duration{0, -time.Hour, 90} {
+		require.ErrorIs(t, expireRows(retention), ErrInvalidArgument)
+	}
+	startTime := time.Now()
+	require.NoError(t, expireRows(time.Hour))
+	cutoff := Timestamp(cluster.waitForWrites(t, 1)[0].Cutoff)
+	require.WithinRange(t, cutoff.ToTime().Add(time.Hour), startTime, time.Now())
+}

@@ -172,6 +172,15 @@ func (named *namedWrite) checkClaimedCutoff() *pb.Error {
 		named.name, claimed, requested)
 }
 
+// getRerunCutoff returns the cutoff that completes an interrupted run. It is never above an explicit one,
+// because the first run may have computed its own from a clock that was ahead.
+func (named *namedWrite) getRerunCutoff() uint64 {
+	if named.write.Cutoff == 0 || named.proposed.CutoffArgument == pb.DefaultCutoffArgument {
+		return named.claim.Cutoff
+	}
+	return min(named.write.Cutoff, named.claim.Cutoff)
+}
+
 func (named *namedWrite) claimFreeName() {
 	options, cutoff := &named.service.options, named.proposed.Cutoff
 	switch {
@@ -205,7 +214,8 @@ func (named *namedWrite) takeOverClaim() {
 		case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, isSameID(claim.Id, named.expiredID):
 			if !named.respondIfFailed(named.checkClaimedCutoff()) {
 				named.claimAndSend(&purgepb.Claim{
-					Fingerprint: named.proposed.Fingerprint, Cutoff: claim.Cutoff, CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
+					Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
+					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
 				})
 			}
 		default: // The home shard has evicted the result, so only a receipt can tell.
@@ -253,7 +263,7 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 		case named.claim != nil:
 			named.service.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
 				if !named.answerFromClaim(result) && !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
-					done(&pb.CheckPurgeResponse{Cutoff: named.claim.Cutoff, IsInterrupted: true})
+					done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
 				}
 			})
 		case !named.respondIfFailed(named.cutoffFailure):
