@@ -1269,6 +1269,7 @@ type Request struct {
 	Get          *GetRequest          `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan         *ScanRequest         `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	GetTimestamp *GetTimestampRequest `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
+	GetRoute     *GetRouteRequest     `protobuf:"bytes,7,opt,name=get_route,json=getRoute,proto3" json:"get_route,omitempty"`
 	// The authenticated caller. The server overwrites it.
 	Principal     string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1347,6 +1348,13 @@ func (x *Request) GetGetTimestamp() *GetTimestampRequest {
 	return nil
 }
 
+func (x *Request) GetGetRoute() *GetRouteRequest {
+	if x != nil {
+		return x.GetRoute
+	}
+	return nil
+}
+
 func (x *Request) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -1363,6 +1371,7 @@ type Response struct {
 	Get           *GetResponse           `protobuf:"bytes,4,opt,name=get,proto3" json:"get,omitempty"`
 	Scan          *ScanPage              `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	GetTimestamp  *GetTimestampResponse  `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
+	GetRoute      *GetRouteResponse      `protobuf:"bytes,7,opt,name=get_route,json=getRoute,proto3" json:"get_route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,6 +1448,103 @@ func (x *Response) GetGetTimestamp() *GetTimestampResponse {
 	return nil
 }
 
+func (x *Response) GetGetRoute() *GetRouteResponse {
+	if x != nil {
+		return x.GetRoute
+	}
+	return nil
+}
+
+// GetRouteRequest asks for the route of one key. The node answers at once, without asking another.
+type GetRouteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRouteRequest) Reset() {
+	*x = GetRouteRequest{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRouteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRouteRequest) ProtoMessage() {}
+
+func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
+func (*GetRouteRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetRouteRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type GetRouteResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The route according to the node's own replica, if it has one. It is unset if the node knows none.
+	Route         *Route `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRouteResponse) Reset() {
+	*x = GetRouteResponse{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRouteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRouteResponse) ProtoMessage() {}
+
+func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
+func (*GetRouteResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *GetRouteResponse) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1448,7 +1554,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1566,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1579,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1495,7 +1601,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1613,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1626,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1551,7 +1657,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1669,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1682,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1620,7 +1726,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1738,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1751,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -1686,7 +1792,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1804,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1817,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -1769,7 +1875,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1887,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1900,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -1828,7 +1934,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1946,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1959,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -1880,7 +1986,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1998,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +2011,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -1930,7 +2036,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2048,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2061,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2076,22 +2182,28 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xa2\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xdd\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12/\n" +
 	"\x05write\x18\x03 \x01(\v2\x19.tidemark.v1.WriteRequestR\x05write\x12)\n" +
 	"\x03get\x18\x04 \x01(\v2\x17.tidemark.v1.GetRequestR\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.tidemark.v1.ScanRequestR\x04scan\x12E\n" +
-	"\rget_timestamp\x18\x06 \x01(\v2 .tidemark.v1.GetTimestampRequestR\fgetTimestamp\x12\x1c\n" +
-	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\x97\x02\n" +
+	"\rget_timestamp\x18\x06 \x01(\v2 .tidemark.v1.GetTimestampRequestR\fgetTimestamp\x129\n" +
+	"\tget_route\x18\a \x01(\v2\x1c.tidemark.v1.GetRouteRequestR\bgetRoute\x12\x1c\n" +
+	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\xd3\x02\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x120\n" +
 	"\x05write\x18\x03 \x01(\v2\x1a.tidemark.v1.WriteResponseR\x05write\x12*\n" +
 	"\x03get\x18\x04 \x01(\v2\x18.tidemark.v1.GetResponseR\x03get\x12)\n" +
 	"\x04scan\x18\x05 \x01(\v2\x15.tidemark.v1.ScanPageR\x04scan\x12F\n" +
-	"\rget_timestamp\x18\x06 \x01(\v2!.tidemark.v1.GetTimestampResponseR\fgetTimestamp\"@\n" +
+	"\rget_timestamp\x18\x06 \x01(\v2!.tidemark.v1.GetTimestampResponseR\fgetTimestamp\x12:\n" +
+	"\tget_route\x18\a \x01(\v2\x1d.tidemark.v1.GetRouteResponseR\bgetRoute\"#\n" +
+	"\x0fGetRouteRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"<\n" +
+	"\x10GetRouteResponse\x12(\n" +
+	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\"@\n" +
 	"\fRequestBatch\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.tidemark.v1.RequestR\brequests\"\x84\x01\n" +
 	"\rResponseBatch\x123\n" +
@@ -2175,7 +2287,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -2197,15 +2309,17 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*GetTimestampResponse)(nil), // 17: tidemark.v1.GetTimestampResponse
 	(*Request)(nil),              // 18: tidemark.v1.Request
 	(*Response)(nil),             // 19: tidemark.v1.Response
-	(*RequestBatch)(nil),         // 20: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 21: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 22: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 23: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 24: tidemark.v1.ShardDescriptor
-	(*Route)(nil),                // 25: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 26: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 27: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 28: tidemark.v1.GetRoutesResponse
+	(*GetRouteRequest)(nil),      // 20: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 21: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 22: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 23: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 24: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 25: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 26: tidemark.v1.ShardDescriptor
+	(*Route)(nil),                // 27: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 28: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 29: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 30: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
@@ -2224,38 +2338,41 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	11, // 13: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
 	13, // 14: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
 	16, // 15: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	22, // 16: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	9,  // 17: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	12, // 18: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	15, // 19: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	17, // 20: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	18, // 21: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	19, // 22: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 23: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	25, // 24: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 25: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	23, // 26: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	24, // 27: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 28: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	25, // 29: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	26, // 30: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	7,  // 31: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	11, // 32: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	13, // 33: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	16, // 34: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	20, // 35: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	27, // 36: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	9,  // 37: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	12, // 38: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	14, // 39: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	17, // 40: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	21, // 41: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	28, // 42: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	37, // [37:43] is the sub-list for method output_type
-	31, // [31:37] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	20, // 16: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	24, // 17: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	9,  // 18: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	12, // 19: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	15, // 20: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	17, // 21: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	21, // 22: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	27, // 23: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	18, // 24: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	19, // 25: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 26: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	27, // 27: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 28: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	25, // 29: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	26, // 30: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 31: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	27, // 32: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	28, // 33: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	7,  // 34: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	11, // 35: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	13, // 36: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	16, // 37: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	22, // 38: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	29, // 39: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	9,  // 40: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	12, // 41: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	14, // 42: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	17, // 43: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	23, // 44: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	30, // 45: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	40, // [40:46] is the sub-list for method output_type
+	34, // [34:40] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2269,7 +2386,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,6 +53,9 @@ func (request *Request) Validate() *Error {
 	if request.GetTimestamp != nil {
 		operationCount, failure = operationCount+1, request.GetTimestamp.Validate()
 	}
+	if request.GetRoute != nil {
+		operationCount++
+	}
 	switch {
 	case operationCount != 1:
 		return newInvalidError("request has %d operations, expected 1", operationCount)

@@ -143,6 +143,14 @@ func (gate *Gate) ServeClient(request *pb.Request, respond func(*pb.Response), s
 			response = &pb.Response{Error: proto.CloneOf(response.Error)}
 			response.Error.Routes = gate.ClipRoutes(user, response.Error.Routes)
 		}
+		if route := response.GetRoute.GetRoute(); route != nil {
+			response = &pb.Response{GetRoute: &pb.GetRouteResponse{}}
+			for _, part := range gate.ClipRoutes(user, []*pb.Route{route}) {
+				if part.Shard.GetKeySpan().ContainsKey(request.GetRoute.Key) {
+					response.GetRoute.Route = part
+				}
+			}
+		}
 		respond(response)
 	}, serve)
 }

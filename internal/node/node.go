@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -152,11 +153,20 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 }
 
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
-	if request.Direct {
+	switch {
+	case request.GetRoute != nil:
+		respond(&pb.Response{GetRoute: &pb.GetRouteResponse{Route: node.findRoute(request.GetRoute.Key)}})
+	case request.Direct:
 		node.Store.Serve(request, respond)
-	} else {
+	default:
 		node.Coordinator.Serve(request, respond)
 	}
+}
+
+// findRoute prefers the local replica's route, because the cache keeps a leader that the replica has lost.
+func (node *Node) findRoute(key []byte) *pb.Route {
+	shardID, _ := node.Store.FindShard(key)
+	return cmp.Or(node.Store.GetRoute(shardID), node.Routes.Find(key))
 }
 
 // Close releases the node's files. The loop and the executor must have stopped.

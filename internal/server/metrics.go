@@ -26,10 +26,11 @@ const (
 	operationGet
 	operationScan
 	operationGetTimestamp
+	operationGetRoute
 	operationCount
 )
 
-var operationNames = [operationCount]string{"write", "range_delete", "get", "scan", "get_timestamp"}
+var operationNames = [operationCount]string{"write", "range_delete", "get", "scan", "get_timestamp", "get_route"}
 
 // durationBounds are the upper bounds of the latency histogram, in seconds.
 var durationBounds = []float64{0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
@@ -42,6 +43,8 @@ func getOperation(request *pb.Request) operation {
 		return operationGet
 	case request.GetTimestamp != nil:
 		return operationGetTimestamp
+	case request.GetRoute != nil:
+		return operationGetRoute
 	case len(request.Write.GetRangeDeletes()) > 0:
 		return operationRangeDelete
 	}
