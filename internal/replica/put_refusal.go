@@ -1,8 +1,9 @@
 package replica
 
 import (
+	"time"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // probePut stands for any put. It is never proposed.
@@ -16,10 +17,10 @@ func (replica *Replica) GetPutRefusal() string {
 	refusedCount := replica.host.stats.RefusedRequests
 	defer func() { replica.host.stats.RefusedRequests = refusedCount }()
 	failure := replica.checkLeader()
-	if failure == nil {
-		// No client has the ID zero, so only the timestamp can cause an answer.
-		id := tombstone.RequestID{Sequence: 1, Timestamp: replica.host.Clock.GetPhysicalTime()}
-		replica.answerRetry(id, probePut, func(response *pb.Response) { failure = response.Error })
+	if threshold := replica.machine.GetRequestThreshold(); failure == nil && replica.host.Clock.GetPhysicalTime() < threshold {
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
+			"shard %d refuses writes until %s: it evicted request IDs up to that time while most clocks were further ahead",
+			replica.shardID, threshold.ToTime().UTC().Format(time.RFC3339))
 	}
 	if failure == nil {
 		failure = replica.checkWrite(probePut, false)

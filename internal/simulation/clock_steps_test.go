@@ -44,6 +44,48 @@ func TestWritesResumeAfterMostClocksWereADayAhead(t *testing.T) {
 	}
 }
 
+func TestHistoryOutlastsABriefForwardStepOfAllClocks(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.putKey(1, 1)
+		beforePurge := scenario.history.highestTimestamp
+		scenario.purgeAll()
+		for _, machine := range scenario.machines {
+			machine.setClockOffset(24 * time.Hour)
+		}
+		scenario.runFor(3 * time.Second)
+		scenario.correctClocks()
+		scenario.runFor(time.Second)
+		response := scenario.sendOnce(scenario.machines[0], newFullScan(beforePurge))
+		require.Nil(scenario.t, response.Error)
+		require.EqualValues(scenario.t, 1, response.Scan.RowCount)
+	})
+}
+
+func TestWritesResumeAfterIDsOfWrongClocksWereEvicted(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		restartAhead := func(offset time.Duration) {
+			for _, machine := range scenario.machines {
+				machine.setClockOffset(offset)
+			}
+			scenario.powerOffAll()
+			scenario.runFor(3 * time.Second)
+		}
+		restartAhead(24 * time.Hour)
+		evicted := scenario.makePut(1)
+		scenario.client.clockOffset = 24 * time.Hour
+		require.Nil(scenario.t, scenario.tryWrite(evicted))
+		restartAhead(24*time.Hour + 2*time.Hour)
+		scenario.correctClocks()
+		scenario.client.clockOffset = 0
+		scenario.runFor(time.Second)
+		retry := scenario.sendOnce(scenario.machines[0], &pb.Request{Write: evicted})
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, retry.Error.GetCode())
+		scenario.putKey(2, 1)
+		scenario.client = scenario.newClient(true, 3*time.Second)
+		scenario.purgeAll()
+	})
+}
+
 func TestRequestIDFarFromTheClockIsRefused(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		sendPut := func(offset time.Duration) pb.ErrorCode {

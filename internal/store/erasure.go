@@ -28,6 +28,7 @@ type erasureState struct {
 	lowest watermark.Map
 	// reportedErasedThrough is the base of the cluster's watermarks.
 	reportedErasedThrough hlc.Timestamp
+	clockSteps            hlc.StepFilter
 	// policy is nil until the node knows the cluster's.
 	policy atomic.Pointer[shardpb.GCPolicy]
 }
@@ -56,6 +57,12 @@ func (store *Store) getScheduledErasureTarget(physicalTime hlc.Timestamp) hlc.Ti
 // getGCInterval returns the step by which leaders advance the GC threshold.
 func (store *Store) getGCInterval() time.Duration {
 	return min(store.getErasureSlack(), max(store.getHistory()/8, sweepInterval))
+}
+
+// getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
+// end the history. A lasting one is followed before the rows that were deleted after it are due.
+func (store *Store) getGCTime() hlc.Timestamp {
+	return store.maintenance.erasure.clockSteps.GetTime(store.options.Clock, min(store.getHistory(), 2*store.getErasureSlack(), time.Hour))
 }
 
 // getShardErasureTarget returns the watermark that a replica should reach, given its GC threshold. It

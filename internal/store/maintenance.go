@@ -52,7 +52,7 @@ func (store *Store) runMaintenance() {
 func (store *Store) sweepReplicas(now time.Duration) {
 	store.maintenance.sweepCount++
 	store.sampleErasedThrough()
-	physicalTime := store.options.Clock.GetPhysicalTime()
+	physicalTime, gcTime := store.options.Clock.GetPhysicalTime(), store.getGCTime()
 	for local := range store.listReplicas() {
 		store.advanceErasure(local, physicalTime)
 		store.reclaimSpace(local)
@@ -61,7 +61,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 		}
 		local.replica.OfferCatchUp()
 		if local.replica.IsLeader() {
-			store.proposeMaintenance(local, physicalTime, now)
+			store.proposeMaintenance(local, gcTime, now)
 		} else if (uint64(local.id)+store.maintenance.sweepCount)%leaderQuerySweepCount == 0 {
 			local.replica.QueryLeader()
 		}

@@ -1614,8 +1614,10 @@ type Metadata struct {
 	// In log order. There is at most one, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit `protobuf:"bytes,14,rep,name=pending_splits,json=pendingSplits,proto3" json:"pending_splits,omitempty"`
 	GcPolicy      *GCPolicy       `protobuf:"bytes,15,opt,name=gc_policy,json=gcPolicy,proto3" json:"gc_policy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Sorted by client ID.
+	ExpiredRequests []*ExpiredRequests `protobuf:"bytes,16,rep,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -1753,6 +1755,74 @@ func (x *Metadata) GetGcPolicy() *GCPolicy {
 	return nil
 }
 
+func (x *Metadata) GetExpiredRequests() []*ExpiredRequests {
+	if x != nil {
+		return x.ExpiredRequests
+	}
+	return nil
+}
+
+// ExpiredRequests refuses the IDs of one client that exceed neither bound. Their results may have been evicted.
+type ExpiredRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClientId      uint64                 `protobuf:"fixed64,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiredRequests) Reset() {
+	*x = ExpiredRequests{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiredRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiredRequests) ProtoMessage() {}
+
+func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
+func (*ExpiredRequests) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ExpiredRequests) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
+}
+
+func (x *ExpiredRequests) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ExpiredRequests) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // PendingSplit is a split from its entry until FinishSplit.
 type PendingSplit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1766,7 +1836,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1848,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1861,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -1829,7 +1899,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1911,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1924,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1906,7 +1976,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1988,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2001,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2101,7 +2171,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x06 \x01(\tR\tprincipal\x12)\n" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
-	" \x01(\x06R\x0ffinishTimestamp\"\xfd\x05\n" +
+	" \x01(\x06R\x0ffinishTimestamp\"\xcc\x06\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2118,7 +2188,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aclients\x18\f \x03(\v2 .tidemark.shard.v1.ClientResultsR\aclients\x129\n" +
 	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x12F\n" +
 	"\x0epending_splits\x18\x0e \x03(\v2\x1f.tidemark.shard.v1.PendingSplitR\rpendingSplits\x128\n" +
-	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\"J\n" +
+	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\x12M\n" +
+	"\x10expired_requests\x18\x10 \x03(\v2\".tidemark.shard.v1.ExpiredRequestsR\x0fexpiredRequests\"h\n" +
+	"\x0fExpiredRequests\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"J\n" +
 	"\fPendingSplit\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
@@ -2150,7 +2225,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2174,20 +2249,21 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*PreparedWrite)(nil),                // 19: tidemark.shard.v1.PreparedWrite
 	(*Receipt)(nil),                      // 20: tidemark.shard.v1.Receipt
 	(*Metadata)(nil),                     // 21: tidemark.shard.v1.Metadata
-	(*PendingSplit)(nil),                 // 22: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 23: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 24: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 25: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 26: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 27: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 28: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 29: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 30: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 31: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 32: tidemark.v1.ErrorCode
+	(*ExpiredRequests)(nil),              // 22: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 23: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 24: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 25: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 26: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 27: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 28: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 29: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 30: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 31: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 32: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 33: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	25, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	26, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -2202,38 +2278,39 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
 	11, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
-	25, // 15: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	26, // 16: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	26, // 15: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	27, // 16: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
 	4,  // 17: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	27, // 18: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	26, // 19: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	26, // 20: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	26, // 21: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	28, // 18: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	27, // 19: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	27, // 20: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	27, // 21: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
 	9,  // 22: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	28, // 23: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	29, // 24: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	30, // 25: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	29, // 23: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	30, // 24: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	31, // 25: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	16, // 26: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	25, // 27: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	31, // 28: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	25, // 29: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	26, // 30: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	27, // 31: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	30, // 32: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	26, // 27: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	32, // 28: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	26, // 29: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	27, // 30: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	28, // 31: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	31, // 32: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
 	18, // 33: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
 	19, // 34: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
 	20, // 35: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	23, // 36: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	24, // 36: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	16, // 37: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	22, // 38: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	23, // 38: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
 	8,  // 39: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	24, // 40: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	32, // 41: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	22, // 40: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	25, // 41: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	33, // 42: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2264,7 +2341,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,87 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// MaxExpiredClientCount is how many clients with expired results a shard remembers. Beyond it, those with
+// the lowest timestamps raise a threshold that applies to all clients.
+const MaxExpiredClientCount = 1024
+
+// expiredRequests bounds the IDs of one client whose results have expired. A new request has a higher
+// sequence, so it is accepted even if timestamp came from a clock that was ahead.
+type expiredRequests struct {
+	sequence  uint64
+	timestamp hlc.Timestamp
+}
+
+func (table *resultTable) isExpired(id tombstone.RequestID) bool {
+	bounds, isFound := table.expired[id.ClientID]
+	return id.Timestamp < table.threshold || isFound && id.Sequence <= bounds.sequence && id.Timestamp <= bounds.timestamp
+}
+
+// expireResults evicts the results of the IDs below bound, and refuses those IDs from then on.
+func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if bound == 0 { // The entry has format version 1.
+		table.threshold = max(table.threshold, commandTimestamp.Add(-RequestLifetime))
+	}
+	bound = max(bound, table.threshold)
+	for clientID, client := range table.clients {
+		bounds := table.expired[clientID]
+		expireID := func(sequence uint64, timestamp hlc.Timestamp) (isExpired bool) {
+			if timestamp < bound {
+				bounds = expiredRequests{max(bounds.sequence, sequence), max(bounds.timestamp, timestamp)}
+			}
+			return timestamp < bound
+		}
+		client.results.removeIf(func(result storedResult) bool { return expireID(result.sequence, result.requestTimestamp) })
+		if expireID(client.lowestUnanswered, client.highestRequestTimestamp) {
+			delete(table.clients, clientID)
+		}
+		if bounds != (expiredRequests{}) {
+			table.expired[clientID] = bounds
+		}
+	}
+	if excess := len(table.expired) - MaxExpiredClientCount; excess > 0 {
+		compareTimestamps := func(left, right expiredRequests) int { return cmp.Compare(left.timestamp, right.timestamp) }
+		table.threshold = max(table.threshold, slices.SortedFunc(maps.Values(table.expired), compareTimestamps)[excess-1].timestamp+1)
+	}
+	retained := map[uint64]expiredRequests{} // A map does not shrink.
+	for clientID, bounds := range table.expired {
+		if bounds.timestamp >= table.threshold {
+			retained[clientID] = bounds
+		}
+	}
+	table.expired = retained
+}
+
+// GetRequestThreshold returns the timestamp below which the shard refuses every request ID.
+func (machine *Machine) GetRequestThreshold() hlc.Timestamp {
+	machine.results.mutex.Lock()
+	defer machine.results.mutex.Unlock()
+	return machine.results.threshold
+}
+
+func (table *resultTable) exportExpired() (records []*shardpb.ExpiredRequests) {
+	for _, clientID := range slices.Sorted(maps.Keys(table.expired)) {
+		bounds := table.expired[clientID]
+		records = append(records, &shardpb.ExpiredRequests{ClientId: clientID, Sequence: bounds.sequence, Timestamp: uint64(bounds.timestamp)})
+	}
+	return records
+}
+
+func importExpired(records []*shardpb.ExpiredRequests) map[uint64]expiredRequests {
+	expired := make(map[uint64]expiredRequests, len(records))
+	for _, record := range records {
+		expired[record.ClientId] = expiredRequests{record.Sequence, hlc.Timestamp(record.Timestamp)}
+	}
+	return expired
+}
