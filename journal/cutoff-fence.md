@@ -13,26 +13,42 @@ The first has a direct fix: a time limit, after which the purge fails. The secon
 
 ## Options for the second
 
-Only the last was built.
-
 | Option | Verdict |
 |---|---|
-| Commit an entry above the cutoff on each shard | Exact, but needs a leader. Detecting a paused one takes 500 ms, twice the limit. |
+| Commit an entry above the cutoff on each shard | Exact, but costs a sync per shard, and queues behind an overloaded leader's writes. |
 | Depose a leader that does not confirm at once | Every pause of 50 ms under load would cause elections. |
 | A floor on a quorum, and followers refuse entries below it | A new leader cannot tell a committed entry from a late one: each may be on one survivor and the dead leader. |
 | A floor on a quorum, and a quorum round before every write | Uses no clock, but adds a round trip to every write. |
-| **The same, with a round that stays valid for 32 ms** | Chosen. Commits count as rounds, so only the first write after a pause waits. |
+| The same, with a round that stays valid for 32 ms, and a wait of 40 ms for a silent leader | Built first, and removed. It is a lease: with the leader's clocks frozen, a later put was stamped 12 to 23 ms below the cutoff. An idle leader's first write also took another round trip. |
+| **A floor on a quorum, and proof of what the leader stamps; failing that, a lower cutoff; failing that, an election** | Chosen. Writes pay nothing, and timers only schedule work. |
 
 ## Argument
 
-Let a quorum Q hold the floor. Every replica message carries its sender's floor.
+Let a quorum Q hold the floor while its members' terms are at most T. Every replica message carries its sender's floor. A write that is
+sent afterwards and commits has one of these terms:
 
-- **A ready leader confirmed in the highest term that Q reported.** It stamps above the floor. No older entry can commit. A later
-  leader runs a round before its first write, and some member of Q has voted for it after raising its floor. No clock is involved.
-- **No such leader confirmed.** The coordinator waits 40 ms. A write that arrives afterwards needs a round sent at most 32 ms earlier,
-  hence after Q had the floor. This is the one use of clocks: the leader's *monotonic* clock must not run a fifth slower than the
-  coordinator's. A virtual machine whose monotonic clock stops during a suspension can break it for 32 ms after it resumes, if it still
-  leads and its wall clock is behind the cutoff. The 250 ms limit assumes the same of the caller's clock.
+- **Above T.** A member of Q voted for its leader after raising its floor, and the vote carried it.
+- **Below T.** Impossible once an entry of T is committed: the write would precede that entry in the log, but did not exist yet. That
+  covers the tails of all older leaders. Until then, a voter reports no *leader floor*.
+- **T.** That leader stamps above its log and its node's floor. It reports the higher of the two, and a follower reports what it has seen
+  of them. The cutoff may not exceed the highest such report.
+
+A silent leader therefore has three outcomes, in this order:
+
+| After | Step | Suffices when |
+|---|---|---|
+| 10 ms | The followers pass it the floor, and report its answer | Only its disk, or its link to the coordinator, has failed |
+| 20 ms | The cutoff is lowered to its known floor | That covers every logged timestamp, as it usually does for one shard |
+| A third of the timeout | The voter with the best log campaigns, without a PreVote | Always, with a quorum |
+
+A voter campaigns only after 40 ms of its own unanswered queries, so a paused coordinator deposes no one. That time grows with the sync
+duration, and doubles with each term that committed nothing. Otherwise a stream of purges could interrupt every slow election.
+
+A voter could report the floor, lose its disk, and rejoin through a leader that lacks the floor, all within one poll. The rejoin is
+committed by a quorum of the others, so a member of Q has either passed on the floor or reports the rejoin. Reports have a checksum of the
+logged rejoins, and an unknown one restarts the poll. No test reaches that case.
+
+The 250 ms limit is measured by the caller's monotonic clock. If the caller itself is frozen, so is its call.
 
 The floor is in the node's log, as the hard state of a group with no shard, so the witness and the loss records cover it. What is
 stored leads the clock by 400 ms, so that frequent purges do not wait for a sync. It is one value per node, which lets a later version
@@ -50,13 +66,18 @@ on that node, unless a witness verified it and another copy of the disk may have
 
 ## Wrong guesses
 
-- A lifetime of 64 ms was the first choice. An existing test allows 50 ms for a cutoff with a paused leader, so it was halved.
-- Holding the GC threshold back after a step of the clocks kept the history, but delayed erasure after a step backwards. It was dropped.
-- Two scenarios assumed that an isolated, idle leader logs a write. It no longer does.
+- An election seemed necessary for every silent leader. A test allows 50 ms for a cutoff with a paused leader, which would have meant
+  deposing it after 25 ms. A leader stamps above its own log, so lowering the cutoff is enough there.
+- Holding the GC threshold at the earliest recent time kept the history, but delayed erasure after a step backwards, whose end looks like a
+  step forwards. `hlc.StepFilter` accepts a step in either direction only once it has lasted, and uses the lower of the two times.
 
 ## Request IDs after a step of the clocks
 
 Three clocks a day ahead for 3 s raised the stored bound of request IDs by a day. Exactly-once only needs the bound to exceed every
 *evicted* ID, so it now rises no further. The 10-minute window is checked by the leader, against clocks that can return, and eviction
-follows the earliest time that the last 10 to 20 minutes imply. One case remains: IDs made by the wrong clocks are themselves evicted if
-the error lasts over 10 minutes, and those shards then refuse IDs until the true time passes them.
+follows the earliest time that the last 10 to 20 minutes imply.
+
+That still blocked a shard if the error lasted over 10 minutes, because IDs made by the wrong clocks were then evicted. Refusing only
+the evicted *intervals* would move the outage to the day when the true time reaches them. So the bound is kept per client, with its
+highest evicted sequence, which a new request exceeds. A shard keeps 1,024 such records of 24 bytes; beyond that the lowest raise the
+common bound. A node that starts under the wrong clocks cannot tell them from an outage, so it still ends the history early.
