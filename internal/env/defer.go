@@ -11,11 +11,17 @@ func (queue *DeferQueue) Push(phase Phase, callback func()) {
 	queue.callbacks[phase] = append(queue.callbacks[phase], callback)
 }
 
-// Pop removes the first callback of the earliest phase that has one. It returns nil if none has.
-func (queue *DeferQueue) Pop() func() {
+// HasCallback reports whether phase, which may be PhaseCount, has a callback.
+func (queue *DeferQueue) HasCallback(phase Phase) bool {
+	return phase < PhaseCount && len(queue.callbacks[phase]) > 0
+}
+
+// Pop removes the first callback of the earliest phase that has one, except skippedPhase, which may be
+// PhaseCount. It returns nil if none has.
+func (queue *DeferQueue) Pop(skippedPhase Phase) func() {
 	for phase := range PhaseCount {
 		callbacks, index := queue.callbacks[phase], queue.nextIndex[phase]
-		if index == len(callbacks) {
+		if index == len(callbacks) || phase == skippedPhase {
 			continue
 		}
 		callback := callbacks[index]

@@ -23,9 +23,15 @@ type Phase uint8
 
 // The phases of a cycle, in order.
 const (
-	PhasePropose Phase = iota // Replicas propose the cycle's commands and process Raft output.
-	PhaseSubmit               // Batched log writes, applies and reads go to the executor.
-	PhaseSend                 // Buffered messages go to the network.
+	// PhaseBatch proposes the writes that have accumulated. Under load it runs only every few
+	// milliseconds, at the same wall time on all nodes.
+	PhaseBatch   Phase = iota
+	PhasePropose       // Replicas propose urgent commands and process Raft output.
+	PhaseSubmit        // Applies and reads go to the executor.
+	PhaseSend          // Buffered messages go to the network.
+	// PhaseSync starts the log write. Under load it skips the cycle of PhaseBatch, so that one write
+	// covers the peers' batches too.
+	PhaseSync
 	PhaseCount
 )
 
@@ -35,8 +41,8 @@ type Loop interface {
 	Clock
 	// Post queues callback, in order. It is safe for concurrent use.
 	Post(callback func())
-	// Defer runs callback at the end of the current cycle. The cycle always continues with the
-	// earliest phase that has a callback, and ends when none has. Only the loop may call it.
+	// Defer runs callback at the end of the current cycle, unless its phase skips that one. The cycle always
+	// continues with the earliest phase that has a callback, and ends when none has. Only the loop may call it.
 	Defer(phase Phase, callback func())
 	// Schedule runs callback on the loop after delay. Only the loop may call it.
 	Schedule(delay time.Duration, callback func()) Timer

@@ -35,7 +35,7 @@ type Config struct {
 	MemoryBytes int64
 
 	History, ErasureDeadline, MaxClockOffset, RecoveryTimeout time.Duration
-	// CycleInterval is the least time between event loop cycles under load.
+	// CycleInterval is the longest time between event loop cycles under load.
 	CycleInterval time.Duration
 	// SplitBytes replaces that field of Tuning.
 	SplitBytes int64

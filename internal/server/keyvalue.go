@@ -92,8 +92,8 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 		server.metrics.recordRequest(operation, failure, 0)
 		return nil, failure
 	}
-	post := func(callback func()) { server.loop.PostRequests(1, callback) }
-	return postAndWait(ctx, post, func(done func(*pb.Response, *pb.Error)) {
+	return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+		server.loop.CountRequest()
 		request.ShortenCutoffTimeout(server.getUptime() - startTime)
 		server.serve(request, func(response *pb.Response) {
 			server.releaseRequest(chargedBytes)
@@ -106,16 +106,12 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 // callOnLoop runs start on the node's loop, and waits until it calls done, once, on any goroutine.
 // If ctx ends first, the operation continues and its result is discarded.
 func callOnLoop[T any](ctx context.Context, server *Server, start func(done func(T, *pb.Error))) (T, error) {
-	return postAndWait(ctx, server.loop.Post, start)
-}
-
-func postAndWait[T any](ctx context.Context, post func(func()), start func(done func(T, *pb.Error))) (T, error) {
 	type outcome struct {
 		value   T
 		failure *pb.Error
 	}
 	outcomes := make(chan outcome, 1)
-	post(func() {
+	server.loop.Post(func() {
 		start(func(value T, failure *pb.Error) { outcomes <- outcome{value, failure} })
 	})
 	var zero T

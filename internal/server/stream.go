@@ -144,9 +144,10 @@ func (stream *clientStream) admitRequests(batch []byte, deadline time.Duration) 
 	posted := slices.Clone(admitted)
 	clear(admitted)
 	stream.admitted = admitted[:0]
-	server.loop.PostRequests(len(posted), func() {
+	server.loop.Post(func() {
 		queueTime := server.getUptime() - startTime
 		for _, entry := range posted {
+			server.loop.CountRequest()
 			entry.request.ShortenCutoffTimeout(queueTime)
 			server.serve(entry.request, entry.respond)
 		}
@@ -202,9 +203,6 @@ func (stream *clientStream) queueResponse(call streamCall, response *pb.Response
 	}
 	latency := server.getUptime() - call.startTime
 	server.metrics.recordRequest(call.operation, response.Error, latency)
-	if stream.queuedCount == 0 && response.Error == nil {
-		server.loop.RecordLatency(latency)
-	}
 	// Under load, responses wait for the end of a read task or for the next cycle, to share a packet.
 	isTaskResult := call.isDirect && (response.Scan != nil || response.Get != nil)
 	mayWait := (isTaskResult || response.Write != nil) && server.loop.GetPacedInterval() != 0
@@ -280,7 +278,7 @@ func (stream *clientStream) sendResponses() error {
 
 		var err error
 		for index := 0; index < len(batches) && err == nil; index++ {
-			err = stream.transport.sendBatch(batches[index].finishMessage(uint64(stream.server.getBatchInterval().Microseconds())))
+			err = stream.transport.sendBatch(batches[index].finishMessage(uint64(0)))
 		}
 		clear(batches)
 		stream.server.responseBudget.release(rowBytes)
@@ -288,13 +286,6 @@ func (stream *clientStream) sendResponses() error {
 			return err
 		}
 	}
-}
-
-// getBatchInterval returns the pause that clients are asked for. It grows twice as fast as the loop's
-// interval, because a request waits for it only once.
-func (server *Server) getBatchInterval() time.Duration {
-	interval := server.loop.GetPacedInterval()
-	return max(interval, 2*interval-server.config.CycleInterval)
 }
 
 func (stream *clientStream) close() {

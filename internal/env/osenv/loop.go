@@ -35,19 +35,21 @@ type Loop struct {
 	// pacedInterval is zero unless the loop is paced.
 	pacedInterval atomic.Int64
 
-	mutex        sync.Mutex
-	posted       []func()
-	requestCount int  // Of the posted callbacks.
-	isWaiting    bool // The next Post must wake the poller.
+	mutex     sync.Mutex
+	posted    []func()
+	isWaiting bool // The next Post must wake the poller.
 
 	running  []func()
 	deferred env.DeferQueue
 	timers   env.TimerQueue
 	stats    LoopStats
 
-	stretcher                     stretcher
-	pacer                         pacer
-	cycleInterval, cycleStartTime time.Duration
+	pacer pacer
+	// cycleWallTime is the start of the last cycle since the Unix epoch, and cycleStartTime on the monotonic clock.
+	cycleWallTime, cycleStartTime time.Duration
+	cycleRequestCount             int
+	// skippedPhase is the phase that the last cycle omitted, or env.PhaseCount.
+	skippedPhase env.Phase
 }
 
 // NewLoop returns a loop that is not running yet.
@@ -56,20 +58,21 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{})}, nil
+	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{}), skippedPhase: env.PhaseCount}, nil
 }
 
-// SetCycleInterval sets the least time between the starts of two cycles, for as long as the load
-// is high and the delay does not reduce it. Zero, the default, never delays a cycle. Only the
-// loop may call it.
-func (loop *Loop) SetCycleInterval(interval time.Duration) { loop.cycleInterval = interval }
+// SetCycleInterval sets the longest time between the starts of two paced cycles. Zero, the default,
+// never delays a cycle. Only the loop may call it.
+func (loop *Loop) SetCycleInterval(interval time.Duration) {
+	loop.pacer = pacer{batchInterval: cyclesPerBatch * interval}
+}
+
+// CountRequest records that the cycle begins a client's request. Those are the load. Only the loop may call it.
+func (loop *Loop) CountRequest() { loop.cycleRequestCount++ }
 
 // GetPacedInterval returns the current interval while the loop is paced, and otherwise zero.
 // It is safe for concurrent use.
 func (loop *Loop) GetPacedInterval() time.Duration { return time.Duration(loop.pacedInterval.Load()) }
-
-// RecordLatency adds a sample of the time that a request spends in the node. It is safe for concurrent use.
-func (loop *Loop) RecordLatency(latency time.Duration) { loop.stretcher.recordLatency(latency) }
 
 // GetWallTime implements env.Clock.
 func (loop *Loop) GetWallTime() time.Time { return time.Now() }
@@ -78,12 +81,8 @@ func (loop *Loop) GetWallTime() time.Time { return time.Now() }
 func (loop *Loop) GetMonotonicTime() time.Duration { return time.Since(loop.origin) }
 
 // Post implements env.Loop. After Stop, callback never runs.
-func (loop *Loop) Post(callback func()) { loop.PostRequests(0, callback) }
-
-// PostRequests is Post for a callback that starts requestCount client requests, which are the load.
-func (loop *Loop) PostRequests(requestCount int, callback func()) {
+func (loop *Loop) Post(callback func()) {
 	loop.mutex.Lock()
-	loop.requestCount += requestCount
 	loop.posted = append(loop.posted, callback)
 	mustWake := loop.isWaiting
 	loop.isWaiting = false
@@ -145,25 +144,24 @@ func (loop *Loop) RequestStop() {
 
 // waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
-	var interval time.Duration
-	loop.pacer.hasSlowRequests = loop.stretcher.getLatency() > max(settlingTime, latencyDivisor*loop.cycleInterval)
-	if loop.cycleInterval > 0 && loop.pacer.finishCycle(time.Now()) {
-		interval = loop.stretcher.stretchInterval(loop.cycleInterval)
+	var interval, cycleDelay time.Duration
+	if loop.pacer.isPaced() {
+		interval, cycleDelay = loop.pacer.getCycleInterval(), loop.pacer.getCycleDelay(loop.cycleWallTime)
 	} else if loop.poller.attachToRuntime() != nil {
-		interval = time.Millisecond // Without a spare file descriptor, the loop can only poll.
+		interval, cycleDelay = time.Millisecond, time.Millisecond // Without a spare file descriptor, the loop can only poll.
 	}
 	loop.pacedInterval.Store(int64(interval))
 	loop.stats.Interval = interval
 	if interval > 0 {
 		loop.poller.detachFromRuntime()
 		loop.stats.PacedCycleCount++
-		deadline := loop.cycleStartTime + interval
+		deadline := loop.cycleStartTime + cycleDelay
 		if delay := deadline - loop.GetMonotonicTime(); delay > 0 {
 			loop.poller.sleep(delay)
 			loop.poller.collectEvents()
 			return
 		}
-	} else if loop.prepareWait() {
+	} else if !loop.deferred.HasCallback(loop.skippedPhase) && loop.prepareWait() {
 		loop.poller.waitForEvents()
 		return
 	}
@@ -189,12 +187,22 @@ func (loop *Loop) prepareWait() bool {
 func (loop *Loop) runCycle() {
 	loop.mutex.Lock()
 	loop.running, loop.posted, loop.isWaiting = loop.posted, loop.running[:0], false
-	loop.pacer.countRequests(loop.requestCount)
-	loop.requestCount = 0
 	loop.mutex.Unlock()
 
-	startTime, timerLimit := loop.GetMonotonicTime(), loop.timers.GetSequence()
-	loop.cycleStartTime = startTime
+	now := time.Now()
+	startTime, wallTime, timerLimit := now.Sub(loop.origin), time.Duration(now.UnixNano()), loop.timers.GetSequence()
+	switch {
+	case !loop.pacer.isPaced():
+		loop.skippedPhase = env.PhaseCount
+	// A loop whose every cycle takes a batch interval must still sync.
+	case loop.pacer.isBatchDue(loop.cycleWallTime, wallTime) && loop.skippedPhase != env.PhaseBatch:
+		loop.skippedPhase = env.PhaseCount
+	case loop.pacer.isBatchDue(loop.cycleWallTime, wallTime):
+		loop.skippedPhase = env.PhaseSync
+	default:
+		loop.skippedPhase = env.PhaseBatch
+	}
+	loop.cycleStartTime, loop.cycleWallTime, loop.cycleRequestCount = startTime, wallTime, 0
 	for index, callback := range loop.running {
 		loop.running[index] = nil
 		callback()
@@ -207,11 +215,11 @@ func (loop *Loop) runCycle() {
 	loop.stats.CycleCount++
 	duration := loop.GetMonotonicTime() - startTime
 	loop.stats.BusyTime += duration
-	loop.stretcher.recordCycle(duration)
+	loop.pacer.recordCycle(wallTime, startTime, duration, loop.cycleRequestCount)
 }
 
 func (loop *Loop) runDeferred() {
-	for callback := loop.deferred.Pop(); callback != nil; callback = loop.deferred.Pop() {
+	for callback := loop.deferred.Pop(loop.skippedPhase); callback != nil; callback = loop.deferred.Pop(loop.skippedPhase) {
 		callback()
 	}
 }

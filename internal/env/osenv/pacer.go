@@ -1,108 +1,95 @@
 package osenv
 
-import (
-	"time"
-)
+import "time"
 
 const (
-	// pacingPeriod is the time between two decisions.
-	pacingPeriod = time.Second
-	// probeWindow is the length of each half of a probe. Its first settlingTime is not counted,
-	// because a change of mode holds back or releases the requests of a few intervals.
-	probeWindow, settlingTime = 40 * time.Millisecond, 12 * time.Millisecond
-	// minPacedRequestCount is the number of requests per period below which cycles are not paced.
-	minPacedRequestCount = 1000
-	// maxThroughputLoss is the share of the request rate that pacing may cost.
-	maxThroughputLoss = 0.25
-	// A probe that shows a higher loss raises the loss score, and any other lowers it, so that one
-	// stall changes nothing. The loop is paced below lossScoreLimit.
-	initialLossScore, lossScoreLimit, maxLossScore = 4, 3, 6
-	// periodsPerBackoffProbe spaces the probes at maxLossScore.
-	periodsPerBackoffProbe = 4
-	// periodsPerSteadyProbe spaces the probes at a score of zero. Their unpaced halves multiply the packets.
-	periodsPerSteadyProbe = 8
+	// cyclesPerBatch is the number of longest cycle intervals in one batch interval.
+	cyclesPerBatch = 4
+	// maxCyclesPerBatch gives the shortest cycle interval.
+	maxCyclesPerBatch = 12
+	// pacedUtilization is the share of the time that a paced loop aims to spend in cycles.
+	pacedUtilization = 0.12
+
+	// Pacing starts only with a wall-clock second, so that all nodes on a request's path start together.
+	windowsPerSecond = 16
+	rateWindow       = time.Second / windowsPerSecond
+	// windowsPerMeasurement is the period at which a paced loop measures the unpaced rate again, for one window.
+	windowsPerMeasurement = 8 * windowsPerSecond
+	// minPacedRate is the number of requests per second below which a delay would merge too little.
+	minPacedRate = 1000
+	// minRateShare is the share of the unpaced request rate that pacing must keep.
+	minRateShare = 0.8
+	// maxCredit is the longest gap in the requests that pacing outlasts.
+	maxCredit = 200 * time.Millisecond
 )
 
-// pacingStage is a part of a period.
-type pacingStage uint8
-
-const (
-	stagePacedProbe pacingStage = iota
-	stageUnpacedProbe
-	stageSteady
-)
-
-// pacer decides whether the loop waits for the cycle interval between cycles. That shares each
-// wake-up, socket write and log sync among more requests, and delays each of them.
+// pacer decides when cycles run. A paced loop runs them at wall-clock instants, and env.PhaseBatch only
+// in the first one of each batch interval. That shares each wake-up, packet and log sync among many requests.
 //
-// The delay is harmless to many independent callers, but throttles a few that wait for each
-// response. A probe tells them apart: it paces for one window, does not for the next, and compares
-// the arrivals. Periods follow the wall clock, so that all nodes on a request's path probe together.
+//	| batch  .  .  . | batch  .  .  . |
+//	0        2  4  6 8                16 ms
 //
-//	| paced | unpaced | the probes' decision ...                  |
-//	0       40        80                                        1000 ms
+// The delay is harmless to independent callers, but throttles those that wait for each response, and no
+// threshold of the load separates the two. So pacing consumes a credit of time, which each request
+// replenishes, and which runs out within a few cycles if the delay lowers the rate. See journal/event-loop.md.
 type pacer struct {
-	period int64
-	stage  pacingStage
-	// isProbing is set from the start of a period with a probe until the end of the probe.
-	isProbing, isSettled, isSteadyPaced bool
-	// hasSlowRequests is set while requests take longer than settlingTime. A probe then measures
-	// noise, and is not needed: the interval is a small part of their latency.
-	hasSlowRequests bool
-	lossScore       int
+	// batchInterval is zero if the loop is never paced.
+	batchInterval time.Duration
+	meanCycleTime time.Duration
 
-	periodRequestCount, cycleRequestCount int
-	// hasConcurrency is set if a cycle of the period had more than one request.
+	// The current window began at the monotonic time windowStartTime.
+	window          int64
+	windowStartTime time.Duration
+	requestCount    int
+	// hasConcurrency is set if a cycle of the window had more than one request.
 	hasConcurrency bool
-	// arrivalCounts holds the requests of each probe stage in this period.
-	arrivalCounts [stageSteady]int
+
+	// credit is positive while the loop is paced.
+	credit, creditPerRequest, lastCycleTime time.Duration
 }
 
-func (pacer *pacer) countRequests(count int) {
-	pacer.periodRequestCount += count
-	pacer.cycleRequestCount += count
-	pacer.hasConcurrency = pacer.hasConcurrency || pacer.cycleRequestCount > 1
-	if pacer.stage != stageSteady && pacer.isSettled {
-		pacer.arrivalCounts[pacer.stage] += count
-	}
-}
+func (pacer *pacer) isPaced() bool { return pacer.credit > 0 }
 
-// finishCycle reports whether the wait for the next cycle is paced.
-func (pacer *pacer) finishCycle(wallTime time.Time) (isPaced bool) {
-	pacer.cycleRequestCount = 0
-	sinceEpoch := time.Duration(wallTime.UnixNano())
-	if period := int64(sinceEpoch / pacingPeriod); period != pacer.period {
-		pacer.startPeriod(period)
+// recordCycle takes the start of a cycle on both clocks, its duration, and the requests that it began.
+func (pacer *pacer) recordCycle(wallTime, startTime, duration time.Duration, requestCount int) {
+	const cycleTimeWeight = 128
+	pacer.meanCycleTime += (min(duration, pacer.batchInterval/cyclesPerBatch) - pacer.meanCycleTime) / cycleTimeWeight
+	if pacer.isPaced() {
+		pacer.credit = min(pacer.credit+time.Duration(requestCount)*pacer.creditPerRequest-(startTime-pacer.lastCycleTime), maxCredit)
 	}
-	pacer.stage, pacer.isSettled = stageSteady, sinceEpoch%pacingPeriod%probeWindow >= settlingTime
-	if pacer.isProbing {
-		pacer.stage = pacingStage(min(sinceEpoch%pacingPeriod/probeWindow, time.Duration(stageSteady)))
-	}
-	if pacer.isProbing && pacer.stage == stageSteady {
-		pacer.finishProbe()
-	}
-	return pacer.stage == stagePacedProbe || pacer.stage == stageSteady && pacer.isSteadyPaced
-}
-
-func (pacer *pacer) startPeriod(period int64) {
-	isLoaded := pacer.periodRequestCount >= minPacedRequestCount && pacer.hasConcurrency
-	pacer.period, pacer.periodRequestCount, pacer.hasConcurrency = period, 0, false
-	pacer.arrivalCounts = [stageSteady]int{}
-	pacer.isProbing = isLoaded && (pacer.lossScore < maxLossScore || period%periodsPerBackoffProbe == 0) &&
-		(pacer.lossScore > 0 || period%periodsPerSteadyProbe == 0)
-	if !isLoaded {
-		pacer.isSteadyPaced, pacer.lossScore = false, initialLossScore
-	} else if pacer.hasSlowRequests {
-		pacer.isSteadyPaced, pacer.isProbing, pacer.lossScore = true, false, min(pacer.lossScore, lossScoreLimit-1)
+	pacer.lastCycleTime = startTime
+	pacer.requestCount += requestCount
+	pacer.hasConcurrency = pacer.hasConcurrency || requestCount > 1
+	if window := int64(wallTime / rateWindow); window != pacer.window {
+		pacer.startWindow(window, startTime)
 	}
 }
 
-func (pacer *pacer) finishProbe() {
-	paced, unpaced := float64(pacer.arrivalCounts[stagePacedProbe]), float64(pacer.arrivalCounts[stageUnpacedProbe])
-	if paced < (1-maxThroughputLoss)*unpaced {
-		pacer.lossScore = min(pacer.lossScore+1, maxLossScore)
-	} else {
-		pacer.lossScore = max(pacer.lossScore-1, 0)
+func (pacer *pacer) startWindow(window int64, startTime time.Duration) {
+	rate := float64(pacer.requestCount) / max(startTime-pacer.windowStartTime, rateWindow/2).Seconds()
+	startsSecond := window/windowsPerSecond != pacer.window/windowsPerSecond
+	if (window+1)%windowsPerMeasurement == 0 {
+		pacer.credit = 0
+	} else if startsSecond && !pacer.isPaced() && pacer.hasConcurrency && rate >= minPacedRate {
+		pacer.credit, pacer.creditPerRequest = 2*pacer.batchInterval, time.Duration(float64(time.Second)/(minRateShare*rate))
 	}
-	pacer.isProbing, pacer.isSteadyPaced = false, pacer.lossScore < lossScoreLimit
+	pacer.window, pacer.windowStartTime, pacer.requestCount, pacer.hasConcurrency = window, startTime, 0, false
+}
+
+// getCycleInterval returns an integer fraction of the batch interval, rounded up. The loop is paced.
+func (pacer *pacer) getCycleInterval() time.Duration {
+	cycleCount := time.Duration(pacedUtilization * float64(pacer.batchInterval) / float64(pacer.meanCycleTime+1))
+	cycleCount = min(max(cycleCount, cyclesPerBatch), maxCyclesPerBatch)
+	return (pacer.batchInterval + cycleCount - 1) / cycleCount
+}
+
+// getCycleDelay returns the time from a paced cycle's start, at wallTime, to that of the next cycle.
+func (pacer *pacer) getCycleDelay(wallTime time.Duration) time.Duration {
+	offset, interval := max(wallTime%pacer.batchInterval, 0), pacer.getCycleInterval()
+	return min(interval-offset%interval, pacer.batchInterval-offset)
+}
+
+// isBatchDue reports whether a batch interval has begun between two cycles of a paced loop.
+func (pacer *pacer) isBatchDue(previousWallTime, wallTime time.Duration) bool {
+	return previousWallTime/pacer.batchInterval != wallTime/pacer.batchInterval
 }

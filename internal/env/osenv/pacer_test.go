@@ -6,120 +6,109 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/env"
 )
 
-// pacerModel drives a pacer with one cycle per millisecond.
+const testBatchInterval = 8 * time.Millisecond
+
+// pacerModel offers Poisson arrivals to a pacer, in virtual time.
 type pacerModel struct {
 	pacer  pacer
-	now    time.Time
+	now    time.Duration
 	random *rand.Rand
 }
 
 func newPacerModel() *pacerModel {
-	return &pacerModel{now: time.Unix(1_800_000_000, 0), random: rand.New(rand.NewPCG(1, 2))}
+	return &pacerModel{pacer: pacer{batchInterval: testBatchInterval}, random: rand.New(rand.NewPCG(1, 2))}
 }
 
-// measurePacedShare offers Poisson arrivals at one of two rates per second, by the pacer's choice.
-func (model *pacerModel) measurePacedShare(duration time.Duration, pacedRate, unpacedRate float64) float64 {
-	pacedCount, cycleCount := 0, int(duration.Milliseconds())
-	for range cycleCount {
+// measurePacedShare applies rates per second that depend on the mode, and returns the share of duration that was paced.
+func (model *pacerModel) measurePacedShare(duration time.Duration, unpacedRate, pacedRate float64) float64 {
+	const step = time.Millisecond
+	var pacedTime time.Duration
+	for range duration / step {
 		rate := unpacedRate
-		if model.pacer.finishCycle(model.now) {
-			rate = pacedRate
-			pacedCount++
+		if model.pacer.isPaced() {
+			rate, pacedTime = pacedRate, pacedTime+step
 		}
-		for elapsed := model.random.ExpFloat64() / rate; elapsed < 0.001; elapsed += model.random.ExpFloat64() / rate {
-			model.pacer.countRequests(1)
+		requestCount := 0
+		for sum := model.random.ExpFloat64(); sum < rate*step.Seconds(); sum += model.random.ExpFloat64() {
+			requestCount++
 		}
-		model.now = model.now.Add(time.Millisecond)
+		model.now += step
+		model.pacer.recordCycle(model.now, model.now, step/10, requestCount)
 	}
-	return float64(pacedCount) / float64(cycleCount)
+	return float64(pacedTime) / float64(duration)
 }
 
-func TestPacerFollowsTheKindOfLoad(t *testing.T) {
-	model := newPacerModel()
-	for _, step := range []struct {
-		name                   string
-		pacedRate, unpacedRate float64
-		minShare, maxShare     float64
-	}{
-		{"independent callers", 4000, 4000, 0.98, 0.996},
-		{"callers that wait for responses", 3000, 9000, 0, 0.011},
-		{"independent callers again", 4000, 4000, 0.98, 0.996},
-		{"light load", 500, 500, 0, 0},
-	} {
-		model.measurePacedShare(20*time.Second, step.pacedRate, step.unpacedRate)
-		actual := model.measurePacedShare(time.Minute, step.pacedRate, step.unpacedRate)
-		require.GreaterOrEqual(t, actual, step.minShare, step.name)
-		require.LessOrEqual(t, actual, step.maxShare, step.name)
+func TestIndependentCallersArePaced(t *testing.T) {
+	for _, rate := range []float64{1500, 4000, 50_000} {
+		require.Greater(t, newPacerModel().measurePacedShare(5*time.Minute, rate, rate), 0.95, "rate %g", rate)
+	}
+	require.Zero(t, newPacerModel().measurePacedShare(time.Minute, 300, 300))
+}
+
+func TestCallersThatWaitForResponsesAreNotPaced(t *testing.T) {
+	for _, rates := range [][2]float64{{4000, 500}, {20_000, 10_000}} {
+		require.Less(t, newPacerModel().measurePacedShare(time.Minute, rates[0], rates[1]), 0.05, "rates %v", rates)
 	}
 }
 
-func TestSlowRequestsArePacedWithoutProbes(t *testing.T) {
+func TestPacingEndsWhenWaitingCallersReplaceIndependentOnesAtTheSameRate(t *testing.T) {
 	model := newPacerModel()
-	model.pacer.hasSlowRequests = true
-	model.measurePacedShare(2*time.Second, 3000, 9000)
-	require.Equal(t, 1.0, model.measurePacedShare(time.Minute, 3000, 9000))
-
-	model.pacer.hasSlowRequests = false
-	model.measurePacedShare(2*time.Second, 3000, 9000)
-	require.Less(t, model.measurePacedShare(time.Minute, 3000, 9000), 0.02)
+	model.measurePacedShare(20*time.Second, 4000, 4000)
+	model.measurePacedShare(windowsPerMeasurement*rateWindow, 20_000, 4000)
+	require.Less(t, model.measurePacedShare(time.Minute, 20_000, 4000), 0.05)
 }
 
-func TestSequentialClientIsNeverDelayed(t *testing.T) {
+func TestPacingResumesAfterABurst(t *testing.T) {
 	model := newPacerModel()
-	for range 100_000 {
-		model.pacer.countRequests(1)
-		require.False(t, model.pacer.finishCycle(model.now))
-		model.now = model.now.Add(100 * time.Microsecond)
+	model.measurePacedShare(2*time.Second, 20_000, 20_000)
+	model.measurePacedShare(time.Second, 4000, 4000)
+	require.Greater(t, model.measurePacedShare(4*time.Second, 4000, 4000), 0.95)
+}
+
+func TestOneCallerIsNeverPaced(t *testing.T) {
+	pacer := pacer{batchInterval: testBatchInterval}
+	for now := time.Duration(0); now < 10*time.Second; now += 100 * time.Microsecond {
+		pacer.recordCycle(now, now, 10*time.Microsecond, 1)
+		require.False(t, pacer.isPaced())
 	}
 }
 
-func TestIntervalStretchesOnlyWhileTheLoopIsBusyAndRequestsAreSlow(t *testing.T) {
-	var stretcher stretcher
-	interval := time.Millisecond
-	// A request waits for three intervals, and for otherDelay.
-	runCycles := func(count int, cycleTime, otherDelay time.Duration) time.Duration {
-		for range count {
-			stretcher.recordCycle(cycleTime)
-			stretcher.recordLatency(3*interval + otherDelay)
-			interval = stretcher.stretchInterval(time.Millisecond)
+func TestCyclesOfAnyIntervalMeetAtEachBatch(t *testing.T) {
+	for cycleTime := time.Duration(0); cycleTime < 2*time.Millisecond; cycleTime += 7 * time.Microsecond {
+		pacer := pacer{batchInterval: testBatchInterval, meanCycleTime: cycleTime}
+		now, cycleCount := 5*testBatchInterval, 0
+		for ; now < 6*testBatchInterval; cycleCount++ {
+			now += pacer.getCycleDelay(now)
 		}
-		return interval
+		require.Equal(t, 6*testBatchInterval, now)
+		require.GreaterOrEqual(t, cycleCount, cyclesPerBatch)
+		require.LessOrEqual(t, cycleCount, maxCyclesPerBatch)
 	}
-	require.Equal(t, time.Millisecond, runCycles(5000, 200*time.Microsecond, 50*time.Millisecond), "a slow network")
-	require.Equal(t, maxStretchedInterval, runCycles(5000, 10*time.Millisecond, 50*time.Millisecond), "a saturated machine")
-	require.Equal(t, time.Millisecond, runCycles(5000, 900*time.Microsecond, 2*time.Millisecond), "a busy loop on a fast machine")
-	require.Equal(t, time.Millisecond, runCycles(1, time.Minute, time.Minute), "one pause")
 }
 
-func TestLoopServesPostsAndTimersInBothModes(t *testing.T) {
+func TestLoopRunsEveryPhaseAndTimerInBothModes(t *testing.T) {
 	loop := startLoop(t)
 	require.NoError(t, loop.Call(func() { loop.SetCycleInterval(time.Millisecond) }))
-	for _, requestCount := range []int{minPacedRequestCount, 0} {
+	for _, requestCount := range []int{minPacedRate, 0} {
+		matchCount := 0
 		require.Eventually(t, func() bool {
-			fired := make(chan struct{})
-			loop.PostRequests(requestCount, func() {
-				loop.Schedule(time.Microsecond, func() { close(fired) })
+			isPaced := make(chan bool)
+			loop.Post(func() {
+				for range requestCount {
+					loop.CountRequest()
+				}
+				loop.Defer(env.PhaseBatch, func() {
+					loop.Defer(env.PhaseSync, func() { loop.Schedule(time.Microsecond, func() { isPaced <- loop.pacer.isPaced() }) })
+				})
 			})
-			<-fired
-			return (loop.GetPacedInterval() > 0) == (requestCount > 0)
-		}, 30*time.Second, time.Millisecond)
+			if <-isPaced == (requestCount > 0) {
+				matchCount++
+			}
+			return matchCount == 3
+		}, time.Minute, time.Millisecond)
 	}
-}
-
-func TestProcessorCountFollowsDemand(t *testing.T) {
-	planner, count := processorPlanner{maxCount: 32}, 32
-	runSamples := func(sampleCount int, demandedCores, runningTasks float64) int {
-		for range sampleCount {
-			count = planner.planCount(min(demandedCores, float64(count)), runningTasks, count)
-		}
-		return count
-	}
-	require.Equal(t, minProcessorCount, runSamples(1, 0.1, 0))
-	require.Equal(t, 17, runSamples(4, 12, 0))
-	require.Equal(t, 17, runSamples(usageSampleCount-1, 0.1, 0))
-	require.Equal(t, minProcessorCount, runSamples(1, 0.1, 0))
-	require.Equal(t, 11, runSamples(1, 0.5, 10))
-	require.Equal(t, 32, runSamples(4, 100, 0))
 }

@@ -43,6 +43,8 @@ type Process struct {
 	cycleEvent env.Timer
 	cycleTime  time.Duration
 	isInCycle  bool
+	// batchInterval is zero unless the loop batches as under load. nextBatchTime is a world time.
+	batchInterval, nextBatchTime time.Duration
 
 	taskLatencies [env.TaskClassCount]Latency
 	isStalled     [env.TaskClassCount]bool
@@ -110,6 +112,9 @@ func (process *Process) SetClockOffset(offset time.Duration) { process.clockOffs
 
 // SetCycleLatency sets the delay before a cycle, during which its callbacks accumulate.
 func (process *Process) SetCycleLatency(latency Latency) { process.cycleLatency = latency }
+
+// SetBatchInterval makes env.PhaseBatch run once per interval, as in a loaded node. Zero runs it in every cycle.
+func (process *Process) SetBatchInterval(interval time.Duration) { process.batchInterval = interval }
 
 // SetTaskLatency sets the delay between the submission and the execution of a task of class.
 func (process *Process) SetTaskLatency(class env.TaskClass, latency Latency) {
@@ -225,6 +230,7 @@ func (process *Process) runCycle() {
 	process.isInCycle = true
 	posted, timerLimit := process.posted, process.timers.GetSequence()
 	process.posted = nil
+	skippedPhase := process.chooseSkippedPhase()
 	getNextCallback := func() func() {
 		if len(posted) > 0 {
 			callback := posted[0]
@@ -234,7 +240,7 @@ func (process *Process) runCycle() {
 		if callback := process.timers.PopExpired(process.GetMonotonicTime(), timerLimit); callback != nil {
 			return callback
 		}
-		return process.deferred.Pop()
+		return process.deferred.Pop(skippedPhase)
 	}
 	for callback := getNextCallback(); callback != nil && !process.isDead; callback = getNextCallback() {
 		if callback(); process.observer != nil {
@@ -245,11 +251,25 @@ func (process *Process) runCycle() {
 		process.observer(true)
 	}
 	process.isInCycle = false
-	if len(process.posted) > 0 {
+	if len(process.posted) > 0 || process.deferred.HasCallback(env.PhaseSync) {
 		process.requestCycle(process.world.now)
 	} else {
 		process.requestTimerCycle()
 	}
+	if process.deferred.HasCallback(env.PhaseBatch) {
+		process.requestCycle(process.nextBatchTime)
+	}
+}
+
+func (process *Process) chooseSkippedPhase() env.Phase {
+	switch {
+	case process.batchInterval == 0:
+		return env.PhaseCount
+	case process.world.now < process.nextBatchTime:
+		return env.PhaseBatch
+	}
+	process.nextBatchTime = process.world.now.Truncate(process.batchInterval) + process.batchInterval
+	return env.PhaseSync
 }
 
 // PauseTask implements env.Executor. A task takes no virtual time while it runs.
