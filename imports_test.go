@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},
 	{"internal/table", "internal/framed"},
-	{"internal/recipient"},
+	{"internal/recipient", "internal/replica/raft"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/bufferpool", "internal/version"},
 }
@@ -90,7 +90,7 @@ func TestClientAndCheckerDoNotReachTheEngine(t *testing.T) {
 	var requireIndependent func(chain []string)
 	requireIndependent = func(chain []string) {
 		path := chain[len(chain)-1]
-		for _, forbidden := range []string{"internal/table", "go.etcd.io/raft", "internal/tombstone"} {
+		for _, forbidden := range []string{"internal/table", "internal/replica/raft", "internal/tombstone"} {
 			require.False(t, isWithin(path, forbidden), strings.Join(chain, " imports "))
 		}
 		for _, imported := range imports[path] {
@@ -100,5 +100,13 @@ func TestClientAndCheckerDoNotReachTheEngine(t *testing.T) {
 	for _, path := range []string{"client", "tuple", "internal/checker"} {
 		require.Contains(t, imports, path)
 		requireIndependent([]string{path})
+	}
+}
+
+func TestOnlyTestsImportTheRaftOracle(t *testing.T) {
+	for path, importedPaths := range listImports(t) {
+		for _, imported := range importedPaths {
+			assert.False(t, isWithin(imported, "go.etcd.io"), "%s imports %s", path, imported)
+		}
 	}
 }

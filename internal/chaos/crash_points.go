@@ -11,10 +11,10 @@ import (
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -89,7 +89,7 @@ func (system *faultyFS) hasLoggedPurgeStep(directory string) (isLogged bool) {
 	// After an error, such as a segment that is being retired, the next sync looks again.
 	_, _ = raftlog.Scan(system.FS, directory, func(_ uint64, record *raftlog.Record) {
 		for _, entry := range record.Entries {
-			header, commands, _ := shard.DecodeEntry(&raftpb.Entry{Type: entry.Type.Enum(), Data: entry.Data})
+			header, commands, _ := shard.DecodeEntry(raft.Entry{Data: entry.Data})
 			isLogged = isLogged || header.LastTimestamp > cutoff && slices.ContainsFunc(commands, purgeSteps[step-1].isCommand)
 		}
 	})

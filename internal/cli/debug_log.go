@@ -12,11 +12,11 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -116,7 +116,7 @@ func (app *app) readLog(dataDirectory string, shardID uint64) (*logDump, error) 
 }
 
 func (app *app) describeEntry(index uint64, entry raftlog.RecordEntry) (described []logCommand) {
-	header, commands, err := shard.DecodeEntry(&raftpb.Entry{Index: &index, Type: &entry.Type, Data: entry.Data})
+	header, commands, err := shard.DecodeEntry(raft.Entry{Index: index, Data: entry.Data})
 	if err != nil {
 		return []logCommand{{index, entry.Term, 0, "undecodable: " + err.Error()}}
 	}

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -37,8 +37,8 @@ func TestDebugLogListsCommandsAndFindsCorruption(t *testing.T) {
 		Id: &pb.RequestId{ClientId: 10, Sequence: 3}, Mutations: []*pb.Mutation{{Key: []byte("key"), Value: []byte("secret")}},
 		RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.FromPrefix([]byte("a")))}, Cutoff: 99,
 	})
-	entry := &raftpb.Entry{Index: new(uint64(11)), Term: new(uint64(6)), Data: builder.Finish(100)}
-	log.OpenGroup(raftlog.GroupKey{ShardID: 2, ReplicaID: 1}, 10, 5).Append([]*raftpb.Entry{entry}, raftlog.HardState{Term: 6}, 100)
+	entry := raft.Entry{Index: 11, Term: 6, Data: builder.Finish(100)}
+	log.OpenGroup(raftlog.GroupKey{ShardID: 2, ReplicaID: 1}, 10, 5).Append([]raft.Entry{entry}, raftlog.HardState{Term: 6}, 100)
 	log.FinishRecovery()
 	world.RunFor(time.Second)
 	require.NoError(t, log.Close())

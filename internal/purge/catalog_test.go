@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
@@ -17,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -48,7 +48,7 @@ func (cluster *testCluster) applyCommand(machine *shard.Machine, command *shardp
 	var builder shard.EntryBuilder
 	builder.AddCommand(command)
 	cluster.now++
-	outcome, err := machine.Apply([]*raftpb.Entry{{Index: new(machine.GetState().AppliedIndex + 1), Data: builder.Finish(cluster.now)}}, true)
+	outcome, err := machine.Apply([]raft.Entry{{Index: machine.GetState().AppliedIndex + 1, Data: builder.Finish(cluster.now)}}, true)
 	require.NoError(cluster.t, err)
 	return outcome.Results[0][0]
 }

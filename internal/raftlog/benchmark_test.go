@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 func getProcessCPU(b *testing.B) time.Duration {
@@ -32,15 +32,15 @@ func BenchmarkSync(b *testing.B) {
 			require.NoError(b, err)
 			group := log.OpenGroup(firstKey, 0, 1)
 			log.FinishRecovery()
-			entries := []*raftpb.Entry{makeEntry(0, 1, string(make([]byte, 400)))}
+			entries := []raft.Entry{makeEntry(0, 1, string(make([]byte, 400)))}
 			startCPU := getProcessCPU(b)
 			for b.Loop() {
 				for range entryCount {
-					*entries[0].Index++
+					entries[0].Index++
 					group.Append(entries, HardState{Term: 1}, 1)
 				}
 				world.RunFor(time.Second)
-				group.ReleaseCache(*entries[0].Index)
+				group.ReleaseCache(entries[0].Index)
 			}
 			b.ReportMetric(float64((getProcessCPU(b)-startCPU).Microseconds())/float64(b.N), "cpu-us/op")
 			require.NoError(b, log.Close())

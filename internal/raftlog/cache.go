@@ -2,21 +2,19 @@ package raftlog
 
 import (
 	"fmt"
+	"slices"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 const (
-	// cachedEntryOverhead approximates the memory of a raftpb.Entry without its data.
+	// cachedEntryOverhead approximates the memory of a raft.Entry without its data.
 	cachedEntryOverhead = 128
-	// encodedEntryOverhead bounds the serialized size of a raftpb.Entry without its data.
-	encodedEntryOverhead = 32
 	// maxReadGapBytes is how much unrelated data one read may span to save a system call.
 	maxReadGapBytes = 2048
 )
 
-func getCacheCost(entry *raftpb.Entry) int64 { return int64(len(entry.Data)) + cachedEntryOverhead }
+func getCacheCost(entry raft.Entry) int64 { return int64(len(entry.Data)) + cachedEntryOverhead }
 
 func (group *Group) getUncachedCount() int { return len(group.slots) - len(group.cache) }
 
@@ -25,24 +23,24 @@ func (group *Group) IsUncached(index uint64) bool {
 	return index > group.baseIndex && index <= group.baseIndex+uint64(group.getUncachedCount())
 }
 
-// Entries returns the entries in [low, high) that fit in maxSize bytes, and at least one. It reads
-// uncached ones from the files. If that fails, it also calls OnFailure.
-func (group *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	if low <= group.baseIndex {
-		return nil, raft.ErrCompacted
-	}
-	if high > group.getLastIndex()+1 || low > high {
-		return nil, raft.ErrUnavailable
+// GetEntries returns the entries in [low, high) that fit in maxBytes, and at least one. The slice is valid until
+// the log changes. It reads uncached entries from the files. If that fails, it also calls OnFailure.
+func (group *Group) GetEntries(low, high uint64, maxBytes int) ([]raft.Entry, error) {
+	if low <= group.baseIndex || low > high || high > group.GetLastIndex()+1 {
+		return nil, fmt.Errorf("the log of shard %d holds (%d, %d], not [%d, %d)", group.key.ShardID, group.baseIndex, group.GetLastIndex(), low, high)
 	}
 	start := int(low - group.baseIndex - 1)
-	end, size := start, uint64(0)
+	end, size := start, 0
 	for ; end < start+int(high-low); end++ {
-		if size += uint64(group.slots[end].length) + encodedEntryOverhead; size > maxSize && end > start {
+		if size += int(group.slots[end].length) + raft.EntryOverheadBytes; size > maxBytes && end > start {
 			break
 		}
 	}
-	entries := make([]*raftpb.Entry, 0, end-start)
 	uncachedCount := group.getUncachedCount()
+	if start >= uncachedCount {
+		return slices.Clip(group.cache[start-uncachedCount : end-uncachedCount]), nil
+	}
+	entries := make([]raft.Entry, 0, end-start)
 	for readEnd := min(end, uncachedCount); start+len(entries) < readEnd; {
 		var err error
 		if entries, err = group.readAdjacentEntries(entries, start+len(entries), readEnd); err != nil {
@@ -50,14 +48,11 @@ func (group *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) 
 			return nil, err
 		}
 	}
-	if end > uncachedCount {
-		entries = append(entries, group.cache[max(start-uncachedCount, 0):end-uncachedCount]...)
-	}
-	return entries, nil
+	return append(entries, group.cache[:max(end-uncachedCount, 0)]...), nil
 }
 
 // readAdjacentEntries appends the entries of the prefix of slots[start:end] that one read covers.
-func (group *Group) readAdjacentEntries(entries []*raftpb.Entry, start, end int) ([]*raftpb.Entry, error) {
+func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([]raft.Entry, error) {
 	first := group.slots[start]
 	endOffset, count := first.offset+first.length, 1
 	for _, next := range group.slots[start+1 : end] {
@@ -70,25 +65,13 @@ func (group *Group) readAdjacentEntries(entries []*raftpb.Entry, start, end int)
 	if readCount, err := group.log.getSegment(first.segment).file.ReadAt(buffer, int64(first.offset)); readCount < len(buffer) {
 		return nil, fmt.Errorf("read log segment %d at offset %d: %w", first.segment, first.offset, err)
 	}
-	type ownedEntry struct {
-		entry       raftpb.Entry
-		term, index uint64
-		entryType   raftpb.EntryType
-	}
-	decoded := make([]ownedEntry, count)
 	for number, location := range group.slots[start : start+count] {
 		data := buffer[location.offset-first.offset:][:location.length:location.length]
 		if actual := computeChecksum(data); actual != location.checksum {
 			return nil, fmt.Errorf("%w: segment %d: checksum mismatch at offset %d: expected %#08x, actual %#08x",
 				ErrCorruption, location.segment, location.offset, location.checksum, actual)
 		}
-		owned := &decoded[number]
-		owned.term, owned.index, owned.entryType = location.term, group.baseIndex+uint64(start+number)+1, location.entryType
-		owned.entry.Term, owned.entry.Index, owned.entry.Type = &owned.term, &owned.index, &owned.entryType
-		if len(data) > 0 {
-			owned.entry.Data = data
-		}
-		entries = append(entries, &owned.entry)
+		entries = append(entries, raft.Entry{Term: location.term, Index: group.baseIndex + uint64(start+number) + 1, Data: data})
 	}
 	group.log.stats.CacheMissCount += uint64(count)
 	return entries, nil
@@ -99,7 +82,7 @@ func (group *Group) ReleaseCache(index uint64) {
 	if index <= group.baseIndex+uint64(group.getUncachedCount()) {
 		return
 	}
-	count := int(min(index, group.getLastIndex()) - group.baseIndex)
+	count := int(min(index, group.GetLastIndex()) - group.baseIndex)
 	if len(group.log.batches) > 0 {
 		count = min(count, group.countEntriesBefore(group.log.syncedEnd))
 	}
@@ -122,7 +105,7 @@ func (group *Group) uncachePrefix(slotCount int) {
 	}
 }
 
-func (log *Log) releaseEntries(entries []*raftpb.Entry) {
+func (log *Log) releaseEntries(entries []raft.Entry) {
 	for _, entry := range entries {
 		log.stats.CacheBytes -= getCacheCost(entry)
 	}
@@ -134,7 +117,7 @@ func (log *Log) evictEntries() {
 	for log.stats.CacheBytes > log.options.CacheBytes {
 		bytesBefore := log.stats.CacheBytes
 		for _, group := range log.groups {
-			group.ReleaseCache(group.getLastIndex() - uint64(len(group.cache)/2))
+			group.ReleaseCache(group.GetLastIndex() - uint64(len(group.cache)/2))
 		}
 		if log.stats.CacheBytes == bytesBefore {
 			return

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 type modelEntry struct {
@@ -61,7 +61,7 @@ func (test *crashTest) appendEntries(key GroupKey, group *Group) {
 		model.state.Term++
 	}
 	model.entries = slices.Clone(model.entries[:nextIndex])
-	var entries []*raftpb.Entry
+	var entries []raft.Entry
 	test.nextTag++
 	for offset := range 1 + test.random.Uint64N(3) {
 		data := fmt.Sprintf("<tag %d>%s", test.nextTag, strings.Repeat("x", test.random.IntN(200)))
@@ -102,7 +102,7 @@ func (test *crashTest) runRandomOperation() {
 			group.Truncate(index)
 		}
 	case choice < 74:
-		group.ReleaseCache(test.random.Uint64N(group.getLastIndex() + 2))
+		group.ReleaseCache(test.random.Uint64N(group.GetLastIndex() + 2))
 	case choice < 75:
 		group.Rewrite()
 	case choice < 76:
@@ -120,7 +120,7 @@ func (test *crashTest) runRandomOperation() {
 func (test *crashTest) matchesVersion(version map[GroupKey]modelGroup) bool {
 	for key, model := range version {
 		group := test.log.groupsByKey[key]
-		if group == nil || group.state != model.state || group.getLastIndex() != uint64(len(model.entries)-1) ||
+		if group == nil || group.state != model.state || group.GetLastIndex() != uint64(len(model.entries)-1) ||
 			group.baseTerm != model.entries[group.baseIndex].term {
 			return false
 		}

@@ -9,10 +9,11 @@ import (
 	"strconv"
 	"strings"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // The layout is specified in docs/formats/log.md.
@@ -156,10 +157,17 @@ type Record struct {
 	Entries   []RecordEntry
 }
 
+// Entry types.
+const (
+	entryTypePlain = 0
+	// entryTypeWrapped is a membership change of release 0.1.0: a protobuf message with the data in wrappedDataField.
+	entryTypeWrapped = 2
+	wrappedDataField = 3
+)
+
 // RecordEntry is one decoded Raft entry of a Record.
 type RecordEntry struct {
 	Term uint64
-	Type raftpb.EntryType
 	// Offset is the position of Data in the segment file.
 	Offset int
 	Data   []byte
@@ -189,9 +197,9 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	return binary.AppendUvarint(buffer, uint64(entryCount))
 }
 
-func appendEntry(buffer []byte, entry *raftpb.Entry) []byte {
-	buffer = binary.AppendUvarint(buffer, entry.GetTerm())
-	buffer = binary.AppendUvarint(buffer, uint64(entry.GetType()))
+func appendEntry(buffer []byte, entry raft.Entry) []byte {
+	buffer = binary.AppendUvarint(buffer, entry.Term)
+	buffer = binary.AppendUvarint(buffer, entryTypePlain)
 	buffer = binary.AppendUvarint(buffer, uint64(len(entry.Data)))
 	return append(buffer, entry.Data...)
 }
@@ -220,6 +228,27 @@ func (decoder *recordDecoder) readBytes() []byte {
 	return decoder.payload[decoder.position-int(length) : decoder.position]
 }
 
+// readEntry returns the next entry, with its offset in the payload.
+func (decoder *recordDecoder) readEntry() RecordEntry {
+	term, entryType, data := decoder.readNumber(), decoder.readNumber(), decoder.readBytes()
+	if entryType == entryTypePlain {
+		return RecordEntry{term, decoder.position - len(data), data}
+	}
+	for entryType == entryTypeWrapped {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			break
+		}
+		field := data[:length]
+		if data = data[length:]; number == wrappedDataField && wireType == protowire.BytesType {
+			value, _ := protowire.ConsumeBytes(field[protowire.SizeTag(number):])
+			return RecordEntry{term, decoder.position - len(data) - len(value), value}
+		}
+	}
+	decoder.isMalformed = true
+	return RecordEntry{}
+}
+
 // decodeRecords calls visit for each record of a payload that starts at fileOffset. It reuses the Record.
 func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*Record)) error {
 	decoder := recordDecoder{payload: payload}
@@ -235,8 +264,8 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 		}
 		record.Entries = record.Entries[:0]
 		for count := decoder.readNumber(); count > 0 && !decoder.isMalformed; count-- {
-			entry := RecordEntry{Term: decoder.readNumber(), Type: raftpb.EntryType(decoder.readNumber()), Data: decoder.readBytes()}
-			entry.Offset = fileOffset + decoder.position - len(entry.Data)
+			entry := decoder.readEntry()
+			entry.Offset += fileOffset
 			record.Entries = append(record.Entries, entry)
 		}
 		if decoder.isMalformed || flags&^knownFlags != 0 {

@@ -6,21 +6,17 @@ import (
 	"slices"
 	"sort"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // slot locates one entry's data. It has no pointers, so the garbage collector skips the index.
 type slot struct {
 	term, segment            uint64
 	offset, length, checksum uint32
-	entryType                raftpb.EntryType
 }
 
-// Group is one replica's part of the log. Its methods Entries, Term, FirstIndex and LastIndex
-// follow raft.Storage.
+// Group is one replica's part of the log.
 type Group struct {
 	log                      *Log
 	key                      GroupKey
@@ -30,21 +26,22 @@ type Group struct {
 	baseIndex, baseTerm uint64
 	slots               []slot
 	// cache holds the entries of the last len(cache) slots, among them all that are not durable.
-	cache      []*raftpb.Entry
+	cache      []raft.Entry
 	entryBytes int64
 }
 
 // Append atomically sets the hard state and adds consecutive entries, replacing any at or above
-// the first one's index. They are readable at once and must not be modified. lowestTimestamp is
+// the first one's index. They are readable at once, and their data must not be modified.
+// lowestTimestamp is
 // the lowest timestamp of a version in them, or zero if they hold none.
 // Without entries, Append starts no write until Sync is called.
-func (group *Group) Append(entries []*raftpb.Entry, state HardState, lowestTimestamp hlc.Timestamp) {
+func (group *Group) Append(entries []raft.Entry, state HardState, lowestTimestamp hlc.Timestamp) {
 	record := group.makeStateRecord(state)
 	if len(entries) == 0 {
 		group.writeRecord(&record, nil, 0)
 		return
 	}
-	previousIndex, lastIndex := entries[0].GetIndex()-1, record.PreviousIndex
+	previousIndex, lastIndex := entries[0].Index-1, record.PreviousIndex
 	if previousIndex < group.baseIndex || previousIndex > lastIndex {
 		panic(fmt.Sprintf("append at index %d to the log of shard %d, which holds (%d, %d]",
 			previousIndex+1, group.key.ShardID, group.baseIndex, lastIndex))
@@ -56,12 +53,12 @@ func (group *Group) Append(entries []*raftpb.Entry, state HardState, lowestTimes
 
 // makeStateRecord returns a record that keeps every entry.
 func (group *Group) makeStateRecord(state HardState) Record {
-	lastIndex := group.getLastIndex()
+	lastIndex := group.GetLastIndex()
 	return Record{Key: group.key, State: state, PreviousIndex: lastIndex, PreviousTerm: group.getTerm(lastIndex)}
 }
 
 // writeRecord encodes record and entries into the open batch, and applies them.
-func (group *Group) writeRecord(record *Record, entries []*raftpb.Entry, lowestTimestamp hlc.Timestamp) {
+func (group *Group) writeRecord(record *Record, entries []raft.Entry, lowestTimestamp hlc.Timestamp) {
 	log := group.log
 	if !group.isOpened && !record.IsRemoval {
 		panic(fmt.Sprintf("write to the removed log of shard %d", group.key.ShardID))
@@ -70,10 +67,10 @@ func (group *Group) writeRecord(record *Record, entries []*raftpb.Entry, lowestT
 	batch.buffer = appendRecordHeader(batch.buffer, record, len(entries))
 	group.applyRecordHeader(record)
 	for _, entry := range entries {
-		batch.reserveBytes(len(entry.Data) + encodedEntryOverhead)
+		batch.reserveBytes(len(entry.Data) + raft.EntryOverheadBytes)
 		batch.buffer = appendEntry(batch.buffer, entry)
 		offset := int(batch.getEnd()) - len(entry.Data)
-		group.addSlot(batch.segment, RecordEntry{entry.GetTerm(), entry.GetType(), offset, entry.Data})
+		group.addSlot(batch.segment, RecordEntry{entry.Term, offset, entry.Data})
 		log.stats.CacheBytes += getCacheCost(entry)
 	}
 	group.cache = append(group.cache, entries...)
@@ -105,7 +102,7 @@ func (group *Group) applyRecordHeader(record *Record) {
 func (group *Group) addSlot(segment *segment, entry RecordEntry) {
 	group.slots = append(group.slots, slot{
 		term: entry.Term, segment: segment.header.Number, offset: uint32(entry.Offset),
-		length: uint32(len(entry.Data)), checksum: computeChecksum(entry.Data), entryType: entry.Type,
+		length: uint32(len(entry.Data)), checksum: computeChecksum(entry.Data),
 	})
 	group.entryBytes += int64(len(entry.Data))
 	segment.entryCount++
@@ -135,7 +132,7 @@ func (group *Group) releaseSlot(released slot) *segment {
 // Truncate drops the entries up to index, which a durable checkpoint must cover. It writes nothing,
 // so they can reappear after a restart.
 func (group *Group) Truncate(index uint64) {
-	index = min(index, group.getLastIndex())
+	index = min(index, group.GetLastIndex())
 	if index <= group.baseIndex {
 		return
 	}
@@ -159,16 +156,16 @@ func (group *Group) Rewrite() {
 	if len(group.slots) == 0 {
 		return
 	}
-	entries, err := group.Entries(group.baseIndex+1, group.getLastIndex()+1, math.MaxUint64)
+	entries, err := group.GetEntries(group.baseIndex+1, group.GetLastIndex()+1, math.MaxInt)
 	if err != nil {
-		return // Entries has reported it.
+		return // GetEntries has reported it.
 	}
 	lowestTimestamp := hlc.MaxTimestamp
 	for _, location := range group.slots {
 		lowestTimestamp = min(lowestTimestamp, group.log.getSegment(location.segment).own.lowestTimestamp)
 	}
 	group.log.stats.RewrittenCount += uint64(len(entries))
-	group.Append(entries, group.state, lowestTimestamp)
+	group.Append(slices.Clone(entries), group.state, lowestTimestamp)
 }
 
 // Remove deletes the group, durably with the next write. It must not be appended to afterwards.
@@ -188,24 +185,28 @@ func (group *Group) HasLostEntries() bool { return group.hasLostEntries }
 // GetBytes returns the total size of the entries' data.
 func (group *Group) GetBytes() int64 { return group.entryBytes }
 
-// FirstIndex returns the index after the last truncated entry.
-func (group *Group) FirstIndex() (uint64, error) { return group.baseIndex + 1, nil }
+// GetLastIndex returns the index of the last entry.
+func (group *Group) GetLastIndex() uint64 { return group.baseIndex + uint64(len(group.slots)) }
 
-// LastIndex returns the index of the last entry.
-func (group *Group) LastIndex() (uint64, error) { return group.getLastIndex(), nil }
-
-// Term returns the term of the entry at index, which may be the last truncated one.
-func (group *Group) Term(index uint64) (uint64, error) {
-	if index < group.baseIndex {
-		return 0, raft.ErrCompacted
+// GetTerm returns the term of the entry at index, which may be the last truncated one, or else zero.
+func (group *Group) GetTerm(index uint64) uint64 {
+	if !group.hasIndex(index) {
+		return 0
 	}
-	if index > group.getLastIndex() {
-		return 0, raft.ErrUnavailable
-	}
-	return group.getTerm(index), nil
+	return group.getTerm(index)
 }
 
-func (group *Group) getLastIndex() uint64 { return group.baseIndex + uint64(len(group.slots)) }
+// GetEntryBytes returns the size of the entries in [low, high) that the log holds.
+func (group *Group) GetEntryBytes(low, high uint64) (byteCount int) {
+	for index := max(low, group.baseIndex+1); index < min(high, group.GetLastIndex()+1); index++ {
+		byteCount += int(group.slots[index-group.baseIndex-1].length) + raft.EntryOverheadBytes
+	}
+	return byteCount
+}
+
+func (group *Group) hasIndex(index uint64) bool {
+	return index >= group.baseIndex && index <= group.GetLastIndex()
+}
 
 func (group *Group) getTerm(index uint64) uint64 {
 	if index == group.baseIndex {
@@ -215,8 +216,7 @@ func (group *Group) getTerm(index uint64) uint64 {
 }
 
 func (group *Group) hasEntry(index, term uint64) bool {
-	actual, err := group.Term(index)
-	return err == nil && actual == term
+	return group.hasIndex(index) && group.getTerm(index) == term
 }
 
 // countEntriesBefore returns the number of entries that end at or before end.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 const testDirectory = "log"
@@ -66,8 +66,8 @@ func (harness *harness) waitUntilIdle() {
 
 // appendSynced appends one verified entry in term 1, tagged with its index, and syncs it.
 func (harness *harness) appendSynced(group *Group, data string) {
-	index := group.getLastIndex() + 1
-	group.Append([]*raftpb.Entry{makeEntry(index, 1, data)}, HardState{Term: 1, Vote: 7, IsVerified: true}, makeTag(index))
+	index := group.GetLastIndex() + 1
+	group.Append([]raft.Entry{makeEntry(index, 1, data)}, HardState{Term: 1, Vote: 7, IsVerified: true}, makeTag(index))
 	harness.waitUntilIdle()
 }
 
@@ -80,12 +80,12 @@ func (harness *harness) containsText(text string) bool {
 	return false
 }
 
-func makeEntry(index, term uint64, data string) *raftpb.Entry {
-	return &raftpb.Entry{Index: &index, Term: &term, Data: []byte(data)}
+func makeEntry(index, term uint64, data string) raft.Entry {
+	return raft.Entry{Index: index, Term: term, Data: []byte(data)}
 }
 
 func readAllData(t testing.TB, group *Group) []string {
-	entries, err := group.Entries(group.baseIndex+1, group.getLastIndex()+1, math.MaxUint64)
+	entries, err := group.GetEntries(group.baseIndex+1, group.GetLastIndex()+1, math.MaxInt)
 	require.NoError(t, err)
 	var actual []string
 	for _, entry := range entries {

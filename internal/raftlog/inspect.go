@@ -7,7 +7,7 @@ func (group *Group) GetSyncedIndex() uint64 {
 
 // GetLastSequence returns the number of the batch whose sync makes every entry durable, or zero if they are.
 func (group *Group) GetLastSequence() uint64 {
-	if group.GetSyncedIndex() < group.getLastIndex() {
+	if group.GetSyncedIndex() < group.GetLastIndex() {
 		for _, batch := range group.log.batches {
 			if group.countEntriesBefore(position{batch.segment.header.Number, batch.getEnd()}) == len(group.slots) {
 				return batch.header.sequence

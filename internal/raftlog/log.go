@@ -134,7 +134,7 @@ func (log *Log) OpenGroup(key GroupKey, checkpointIndex, checkpointTerm uint64) 
 		record.State.Term, record.State.Vote = checkpointTerm, 0
 	}
 	if group.hasEntry(checkpointIndex, checkpointTerm) {
-		record.State.Commit = min(max(record.State.Commit, checkpointIndex), group.getLastIndex())
+		record.State.Commit = min(max(record.State.Commit, checkpointIndex), group.GetLastIndex())
 		group.state = record.State
 		return group
 	}

@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 func makeTag(index uint64) hlc.Timestamp { return hlc.Timestamp(index) }
@@ -31,7 +30,7 @@ func TestOneSyncServesEveryGroupInCallOrder(t *testing.T) {
 
 	var order []int
 	for number, group := range []*Group{first, second} {
-		group.Append([]*raftpb.Entry{makeEntry(1, 1, "data")}, HardState{Term: 1}, 0)
+		group.Append([]raft.Entry{makeEntry(1, 1, "data")}, HardState{Term: 1}, 0)
 		harness.log.Sync(func() { order = append(order, number) })
 	}
 	harness.process.SetStalled(env.TaskLog, true)
@@ -57,19 +56,20 @@ func TestGroupFollowsRaftStorage(t *testing.T) {
 	}
 	group.Truncate(11)
 	group.ReleaseCache(12)
-	_, err := group.Entries(11, 13, math.MaxUint64)
-	require.Equal(t, raft.ErrCompacted, err)
-	_, err = group.Entries(12, 15, math.MaxUint64)
-	require.Equal(t, raft.ErrUnavailable, err)
-	_, err = group.Term(10)
-	require.Equal(t, raft.ErrCompacted, err)
+	_, err := group.GetEntries(11, 13, math.MaxInt)
+	require.ErrorContains(t, err, "holds (11, 13], not [11, 13)")
+	_, err = group.GetEntries(12, 15, math.MaxInt)
+	require.ErrorContains(t, err, "holds (11, 13], not [12, 15)")
+	require.Zero(t, group.GetTerm(10))
+	require.Zero(t, group.GetTerm(14))
+	require.Equal(t, 2*(1+raft.EntryOverheadBytes), group.GetEntryBytes(5, 20))
 	require.True(t, group.hasEntry(11, 1))
-	entries, err := group.Entries(12, 14, 0)
+	entries, err := group.GetEntries(12, 14, 0)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)
-	require.EqualValues(t, 12, entries[0].GetIndex())
+	require.EqualValues(t, 12, entries[0].Index)
 	require.Equal(t, []string{"b", "c"}, readAllData(t, group))
-	require.Panics(t, func() { group.Append([]*raftpb.Entry{makeEntry(15, 1, "gap")}, HardState{}, 0) })
+	require.Panics(t, func() { group.Append([]raft.Entry{makeEntry(15, 1, "gap")}, HardState{}, 0) })
 }
 
 func TestOpenGroupComparesTheLogWithTheCheckpoint(t *testing.T) {
@@ -179,7 +179,7 @@ func TestCorruptEntryIsNeverReturned(t *testing.T) {
 	harness.appendSynced(group, "data")
 	group.ReleaseCache(1)
 	harness.disk.Corrupt(harness.disk.ListFiles()[0], int64(group.slots[0].offset))
-	_, err := group.Entries(1, 2, math.MaxUint64)
+	_, err := group.GetEntries(1, 2, math.MaxInt)
 	require.ErrorIs(t, err, ErrCorruption)
 	require.ErrorIs(t, harness.failure, ErrCorruption)
 }
@@ -195,7 +195,7 @@ func TestFailedSyncStopsTheLogAndRecoveryRewritesTheTail(t *testing.T) {
 			}
 			return nil
 		})
-		group.Append([]*raftpb.Entry{makeEntry(1, 1, "cached")}, HardState{Term: 1}, 0)
+		group.Append([]raft.Entry{makeEntry(1, 1, "cached")}, HardState{Term: 1}, 0)
 		harness.log.Sync(func() { t.Error("a failed write was acknowledged") })
 		harness.world.RunFor(time.Second)
 		require.ErrorIs(t, harness.failure, syscall.EIO)

@@ -160,8 +160,8 @@ func (replica *Replica) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 		fullNode = replica.host.Node
 	}
 	for _, follower := range replica.leadership.followers {
-		if follower.isDiskFull && replica.isLive(follower.id) {
-			fullNode = follower.id.GetNode()
+		if follower.isDiskFull && replica.isLive(follower.ID) {
+			fullNode = follower.ID.GetNode()
 		}
 	}
 	if fullNode == 0 || !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {

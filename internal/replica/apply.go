@@ -3,14 +3,16 @@ package replica
 import (
 	"errors"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
+	// maxApplyingBytes bounds the entries of one job.
+	maxApplyingBytes = 4 << 20
+	// maxRetainedEntryCount bounds the array that a replica keeps between two jobs.
+	maxRetainedEntryCount = 256
 	// maxInlineApplyBytes is how much the loop applies itself in one pass. Below it, handing the
 	// work to another thread would cost more than the work.
 	maxInlineApplyBytes = 64 << 10
@@ -23,17 +25,24 @@ const (
 
 // applyState orders a replica's applies.
 type applyState struct {
-	// queue holds committed entries that no job has taken.
-	queue []*raftpb.Entry
-	// newBytes is the size of the entries that were queued since the last job began.
+	// entries are those of the running job, or empty.
+	entries []raft.Entry
+	// newBytes is the size of the entries that were logged since the last job began.
 	newBytes  int
 	isRunning bool
+}
+
+func (apply *applyState) releaseEntries() {
+	clear(apply.entries)
+	if apply.entries = apply.entries[:0]; cap(apply.entries) > maxRetainedEntryCount {
+		apply.entries = nil
+	}
 }
 
 // applyJob is one call of Machine.Apply.
 type applyJob struct {
 	replica      *Replica
-	entries      []*raftpb.Entry
+	entries      []raft.Entry
 	byteCount    int
 	needsResults bool
 	mayBlock     bool
@@ -45,31 +54,24 @@ func (job *applyJob) run() {
 	job.outcome, job.err = job.replica.machine.Apply(job.entries, job.needsResults)
 }
 
-func (replica *Replica) queueEntries(entries []*raftpb.Entry) {
-	if len(replica.apply.queue) == 0 {
-		replica.apply.queue = entries[:len(entries):len(entries)]
-	} else {
-		replica.apply.queue = append(replica.apply.queue, entries...)
-	}
-	for _, entry := range entries {
-		replica.apply.newBytes += len(entry.Data)
-	}
-	replica.requestApplyIfUrgent()
+// hasApplicableEntries reports whether a job could start.
+func (replica *Replica) hasApplicableEntries() bool {
+	return !replica.apply.isRunning && replica.raft.GetApplicableIndex() > replica.state.AppliedIndex
 }
 
-// requestApplyIfUrgent applies the queue now if something waits for it, and otherwise at the next tick.
+// requestApplyIfUrgent applies the committed entries now if something waits for it, and otherwise at the next tick.
 func (replica *Replica) requestApplyIfUrgent() {
 	if replica.leadership != nil || replica.leaderID == 0 || !replica.rejoin.IsCurrent() || len(replica.reads.waiting) > 0 ||
 		len(replica.descriptorChangeIndexes) > 0 || replica.apply.newBytes >= followerBatchBytes {
 		replica.requestApply()
-	} else if len(replica.apply.queue) > 0 {
+	} else if replica.hasApplicableEntries() {
 		replica.requestTick()
 	}
 }
 
 func (replica *Replica) requestApply() {
 	host := replica.host
-	if len(replica.apply.queue) > 0 && !replica.apply.isRunning && host.applyingReplicas.addReplica(replica) {
+	if replica.hasApplicableEntries() && host.applyingReplicas.addReplica(replica) {
 		host.Loop.Defer(env.PhaseSubmit, host.submitAppliesFunc)
 	}
 }
@@ -118,37 +120,39 @@ func (host *Host) submitApplyTask(jobs []applyJob) {
 	})
 }
 
-// takeApplyJob takes the next entries from the queue. A descriptor change is a job of its own,
+// takeApplyJob takes the next committed entries. A descriptor change is a job of its own,
 // and waits for a checkpoint in flight.
 func (replica *Replica) takeApplyJob() applyJob {
-	queue := replica.apply.queue
-	count := len(queue)
-	if count == 0 || replica.apply.isRunning {
+	if !replica.hasApplicableEntries() {
 		return applyJob{}
 	}
+	low, high := replica.state.AppliedIndex+1, replica.raft.GetApplicableIndex()+1
 	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 {
-		if indexes[0] > queue[0].GetIndex() {
-			count = min(count, int(indexes[0]-queue[0].GetIndex()))
-		} else if count = 1; replica.checkpoint.failed != nil {
+		if indexes[0] > low {
+			high = min(high, indexes[0])
+		} else if high = low + 1; replica.checkpoint.failed != nil {
 			replica.abandonCheckpoint()
 		} else if replica.checkpoint.isRunning {
 			replica.machine.GetTree().ExpediteCheckpoint()
 			return applyJob{}
 		}
 	}
+	entries, err := replica.group.GetEntries(low, high, maxApplyingBytes)
+	if err != nil {
+		return applyJob{} // The log has reported it.
+	}
 	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
-	for index := 0; index < count; index++ {
-		header, _ := shard.ReadEntryHeader(queue[index]) // recordEntries has checked it.
+	for position, entry := range entries {
+		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
 		job.mayBlock = job.mayBlock || header.MayBlock
-		// Raft's limit counts compressed bytes.
+		// The log's limit counts compressed bytes.
 		if job.byteCount += header.CommandBytes; job.byteCount >= maxApplyingBytes {
-			count = index + 1
+			entries = entries[:position+1]
+			break
 		}
 	}
-	job.entries = queue[:count:count]
-	if replica.apply.queue = queue[count:]; count == len(queue) {
-		replica.apply.queue = nil
-	}
+	replica.apply.entries = append(replica.apply.entries, entries...)
+	job.entries = replica.apply.entries
 	replica.apply.isRunning, replica.apply.newBytes = true, 0
 	replica.taskCount++
 	return job
@@ -157,6 +161,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 // finishApply makes the loop see the result of job.
 func (replica *Replica) finishApply(job *applyJob) {
 	defer replica.finishTask()
+	defer replica.apply.releaseEntries()
 	replica.apply.isRunning = false
 	host := replica.host
 	if replica.isClosed {
@@ -166,7 +171,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 		return
 	}
 	if errors.Is(job.err, shard.ErrSplitNeedsSpace) {
-		replica.apply.queue, replica.apply.isRunning = append(job.entries, replica.apply.queue...), true
+		replica.apply.isRunning = true
 		host.Loop.Schedule(checkpointRetryDelay, func() {
 			if replica.apply.isRunning = false; !replica.isClosed {
 				replica.requestApply()
@@ -186,9 +191,9 @@ func (replica *Replica) finishApply(job *applyJob) {
 	}
 	hasNewDescriptor := replica.state.Descriptor.Generation != previous.Generation
 	if hasNewDescriptor {
-		replica.adoptDescriptor(previous, job)
+		replica.adoptDescriptor(previous)
 	}
-	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: job.entries})
+	replica.observeRaft()
 	replica.group.ReleaseCache(replica.GetReplicatedIndex())
 	if hasNewDescriptor {
 		host.Listener.OnDescriptorApplied(replica, job.outcome.Children)

@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"slices"
+	"math"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 )
 
-// A follower that returns needs entries that have left the cache, and Raft reads them on the loop.
+// A follower that returns needs entries that have left the cache, which the loop reads.
 // The leaders of one node share a limit on that time, so that clients keep most of the loop however
 // many shards lag. See journal/catch-up-bursts.md.
 const (
@@ -28,35 +26,28 @@ type backlogReader struct {
 	waiting replicaQueue
 }
 
-// Entries implements raft.Storage. Raft reads an applied entry only to send it, and sends an empty
-// append if it gets none.
-func (storage raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
-	replica := storage.replica
-	if replica.election.isSearchingLog && len(replica.descriptorChangeIndexes) == 0 && low > replica.state.AppliedIndex {
-		return slices.Repeat([]*raftpb.Entry{{}}, int(high-low)), nil
+// sendAppend sends follower one append, and reports whether another may follow now.
+func (replica *Replica) sendAppend(follower *follower) bool {
+	host, reader, firstIndex := replica.host, &replica.host.backlog, follower.NextIndex
+	isBacklog := firstIndex <= replica.state.AppliedIndex && replica.group.IsUncached(firstIndex)
+	var startTime time.Duration
+	maxEntryCount := math.MaxInt
+	if isBacklog {
+		if startTime, maxEntryCount = host.Loop.GetMonotonicTime(), maxBacklogEntryCount; startTime < reader.nextReadTime {
+			replica.waitForBacklogRead()
+			return false
+		}
 	}
-	if replica.leadership == nil || low > replica.state.AppliedIndex || maxSize != maxAppendBytes || !storage.IsUncached(low) {
-		return storage.Group.Entries(low, high, maxSize)
+	needsSnapshot, err := replica.raft.SendAppend(follower.Progress, maxEntryCount)
+	if isBacklog {
+		readTime := max(host.Loop.GetMonotonicTime()-startTime, time.Duration(min(follower.NextIndex-firstIndex, maxBacklogEntryCount))*minBacklogEntryTime)
+		// The bound keeps a pause of the process during the read from stopping all later ones.
+		reader.nextReadTime = max(reader.nextReadTime, startTime-backlogBurstTime) + backlogTimeFactor*min(readTime, tickInterval)
 	}
-	host, reader := replica.host, &replica.host.backlog
-	startTime := host.Loop.GetMonotonicTime()
-	if startTime < reader.nextReadTime {
-		replica.waitForBacklogRead()
-		return nil, nil
+	if needsSnapshot {
+		host.Listener.OnSnapshotNeeded(replica, follower.ID)
 	}
-	entries, err := storage.Group.Entries(low, min(high, low+maxBacklogEntryCount), maxSize)
-	readTime := max(host.Loop.GetMonotonicTime()-startTime, time.Duration(len(entries))*minBacklogEntryTime)
-	// The bound keeps a pause of the process during the read from stopping all later ones.
-	reader.nextReadTime = max(reader.nextReadTime, startTime-backlogBurstTime) + backlogTimeFactor*min(readTime, tickInterval)
-	return entries, err
-}
-
-// runCampaignStep runs a Raft call that starts a campaign. Raft then reads every unapplied entry, on
-// the loop, only to look for a membership change. If there is none, Entries returns empty entries.
-func (replica *Replica) runCampaignStep(step func()) {
-	replica.election.isSearchingLog = true
-	step()
-	replica.election.isSearchingLog = false
+	return err == nil // The log has reported an error.
 }
 
 func (replica *Replica) waitForBacklogRead() {
@@ -64,23 +55,7 @@ func (replica *Replica) waitForBacklogRead() {
 	if reader := &host.backlog; reader.waiting.addReplica(replica) {
 		host.stats.BacklogPauses++
 		host.Loop.Schedule(reader.nextReadTime+backlogBurstTime-host.Loop.GetMonotonicTime(), func() {
-			reader.waiting.drainReplicas((*Replica).resumeBacklog)
+			reader.waiting.drainReplicas((*Replica).sendAppends)
 		})
-	}
-}
-
-// resumeBacklog makes Raft send the next append to each follower that lags, as a heartbeat's response does.
-func (replica *Replica) resumeBacklog() {
-	if replica.host.Loop.GetMonotonicTime() < replica.host.backlog.nextReadTime {
-		replica.waitForBacklogRead()
-		return
-	}
-	if replica.processReady(); replica.leadership == nil {
-		return
-	}
-	for _, follower := range replica.leadership.followers {
-		if replica.isLive(follower.id) && replica.group.IsUncached(follower.matchIndex+1) {
-			replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(follower.id)), Term: new(replica.leadership.term)})
-		}
 	}
 }

@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
@@ -38,7 +36,6 @@ func (replica *Replica) makeAppliedMessage(flags messageFlags) Message {
 // handleApplied brings the replica with the older descriptor up to the other's applied index.
 func (replica *Replica) handleApplied(message *Message) {
 	generation := replica.state.Descriptor.Generation
-	term, _ := replica.group.Term(message.Index)
 	switch {
 	case message.Nonce == generation:
 	case replica.HasLeader():
@@ -47,19 +44,20 @@ func (replica *Replica) handleApplied(message *Message) {
 		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
 	case message.Nonce < generation:
 		replica.sendMessage(message.From, new(replica.makeAppliedMessage(0)))
-	case message.Index <= replica.hardState.Commit:
-	case term == message.LogTerm:
-		replica.commitMatchingLog(message.Index)
-	default:
+	case message.Index <= replica.raft.GetCommitIndex():
+	case !replica.commitMatchingLog(message.Index, message.LogTerm):
 		replica.sendMessage(message.From, new(replica.makeAppliedMessage(flagNeedsSnapshot)))
 	}
 }
 
-// commitMatchingLog commits the log up to index, whose entry a peer has applied. A heartbeat from no
-// one does that and names no leader.
-func (replica *Replica) commitMatchingLog(index uint64) {
-	replica.host.stats.PeerCommits++
-	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(replica.hardState.Term), Commit: new(index)})
+// commitMatchingLog commits the log up to an entry that a peer has applied, and reports whether that changed anything.
+func (replica *Replica) commitMatchingLog(index, term uint64) bool {
+	isCommitted := replica.raft.CommitEntry(index, term)
+	if isCommitted {
+		replica.host.stats.PeerCommits++
+		replica.markChanged()
+	}
+	return isCommitted
 }
 
 // handleErased ends the joint configuration early if its outgoing voter no longer exists. That
@@ -69,7 +67,7 @@ func (replica *Replica) handleErased(message *Message) {
 	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
 		replica.host.stats.EarlyConfigurations++
 		replica.earlyDescriptor = &pb.ShardDescriptor{Replicas: listReplicasAfterJoint(replica.state.Descriptor)}
-		replica.raft.ApplyConfChange(&raftpb.ConfChangeV2{})
+		replica.raft.SetConfiguration(listMembers(replica.earlyDescriptor))
 	}
 	if message.From == replica.leaderID {
 		replica.forgetLeader()

@@ -52,7 +52,7 @@ func (replica *Replica) startConfirmation() {
 		return
 	}
 	for _, read := range confirmation.arrived {
-		read.index = replica.hardState.Commit
+		read.index = replica.raft.GetCommitIndex()
 	}
 	isLarge := len(confirmation.arrived) >= minBroadcastReadCount
 	confirmation.lastRound++
@@ -70,7 +70,7 @@ func (replica *Replica) sendConfirmation(isBroadcast bool) {
 	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
 	for _, follower := range leadership.followers {
 		if isBroadcast || leadership.isPrompt(follower) {
-			replica.sendMessage(follower.id, &message)
+			replica.sendMessage(follower.ID, &message)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
 // handleConfirm answers only if this replica has voted in no later term, and cannot have forgotten
 // such a vote.
 func (replica *Replica) handleConfirm(message *Message) {
-	if replica.rejoin.IsCurrent() && replica.hardState.Term <= message.Term {
+	if replica.rejoin.IsCurrent() && replica.raft.GetTerm() <= message.Term {
 		replica.sendMessage(message.From, &Message{Kind: KindConfirmReply, Term: message.Term, Nonce: message.Nonce})
 	}
 }
@@ -123,7 +123,7 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 		round := confirmation.rounds[0]
 		for _, follower := range replica.leadership.followers {
 			if follower.isNeighbor && follower.confirmedRound < round.number {
-				replica.host.latencies.recordOverdue(follower.id.GetNode(), now-round.startTime)
+				replica.host.latencies.recordOverdue(follower.ID.GetNode(), now-round.startTime)
 			}
 		}
 		replica.promptAllFollowers()

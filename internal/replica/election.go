@@ -5,13 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 const (
@@ -38,29 +36,28 @@ type electionState struct {
 	nextQueryTime time.Duration
 	// leaderChangeTime is when the replica started, or last had a leader.
 	leaderChangeTime time.Duration
+	// termStartTime is when the replica entered its term.
+	termStartTime time.Duration
 	// watchedLeader is the node that watchLeader watches, or zero.
 	watchedLeader identity.NodeID
-	// heldTransfer is a MsgTimeoutNow that waits for a membership change to be applied.
+	// heldTransfer is a TimeoutNow that waits for a membership change to be applied.
 	heldTransfer *Message
 	// earlyPreVote is the best candidate's request that came while this replica followed a leader.
-	earlyPreVote     *raftpb.Message
+	earlyPreVote     *raft.Message
 	earlyPreVoteTime time.Duration
 	// hasYielded is set once a better candidate has appeared during this replica's first campaign.
 	hasYielded bool
-	// isSearchingLog is set during runCampaignStep.
-	isSearchingLog bool
 }
 
 // handleLeaderChange brings the replica's role in line with Raft's.
 func (replica *Replica) handleLeaderChange() {
-	status := replica.raft.BasicStatus()
 	if replica.HasLeader() {
 		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	}
-	replica.leaderID = identity.ReplicaID(status.Lead)
+	replica.leaderID = replica.raft.GetLeader()
 	replica.watchLeader(replica.leaderID.GetNode())
-	isLeader := status.RaftState == raft.StateLeader
-	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.hardState.Term) {
+	isLeader := replica.raft.GetRole() == raft.Leader
+	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.raft.GetTerm()) {
 		replica.stopLeading()
 	}
 	if isLeader && replica.leadership == nil {
@@ -181,7 +178,6 @@ func (replica *Replica) scheduleCampaign(delay time.Duration) {
 
 func (replica *Replica) startCampaign() {
 	replica.election.timer = nil
-	replica.processReady()
 	hasLiveLeader := replica.leadership != nil || (replica.leaderID != 0 && replica.host.Liveness.IsLive(replica.leaderID.GetNode()))
 	if replica.isClosed || hasLiveLeader || !replica.rejoin.IsCurrent() {
 		return
@@ -190,24 +186,23 @@ func (replica *Replica) startCampaign() {
 		!slices.ContainsFunc(replica.state.Descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
 			return peer.IsVoter() && replica.host.Liveness.CanLead(peer.GetNode())
 		})
-	// Neither call can fail: they step local messages.
 	if isEligible && replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter() {
 		replica.host.stats.Campaigns++
-		replica.runCampaignStep(func() { _ = replica.raft.Campaign() })
+		replica.raft.Campaign()
 	} else {
-		_ = replica.raft.ForgetLeader()
+		replica.raft.ForgetLeader()
 	}
-	replica.markChanged()
 	replica.scheduleCampaign(replica.getCampaignBackoff())
 	replica.election.attemptCount++
 	replica.election.hasYielded = false
+	replica.observeRaft()
 }
 
 // forgetLeader lets the replica vote, and schedules its own campaign.
 func (replica *Replica) forgetLeader() {
 	oldLeader := replica.leaderID.GetNode()
-	_ = replica.raft.ForgetLeader()
-	replica.processReady()
+	replica.raft.ForgetLeader()
+	replica.observeRaft()
 	replica.scheduleCampaign(replica.getCampaignStagger(oldLeader))
 	// Failure detectors differ by up to a heartbeat interval. An earlier candidate's request is
 	// answered now, as if the network had delayed it. Answering two would split the vote.
@@ -219,7 +214,7 @@ func (replica *Replica) forgetLeader() {
 }
 
 // getEarlyPreVote returns nil unless the request is recent.
-func (replica *Replica) getEarlyPreVote() *raftpb.Message {
+func (replica *Replica) getEarlyPreVote() *raft.Message {
 	if replica.host.Loop.GetMonotonicTime()-replica.election.earlyPreVoteTime >= 2*liveness.HeartbeatInterval {
 		return nil
 	}
@@ -227,9 +222,9 @@ func (replica *Replica) getEarlyPreVote() *raftpb.Message {
 }
 
 // isBetterCandidate compares the sender of request with the replica id, whose last entry is at index in term.
-func (replica *Replica) isBetterCandidate(request *raftpb.Message, id identity.ReplicaID, index, term uint64) bool {
-	order := cmp.Or(cmp.Compare(request.GetLogTerm(), term), cmp.Compare(request.GetIndex(), index))
-	return order > 0 || order == 0 && replica.isPreferred(identity.ReplicaID(request.GetFrom()), id)
+func (replica *Replica) isBetterCandidate(request *raft.Message, id identity.ReplicaID, index, term uint64) bool {
+	order := cmp.Or(cmp.Compare(request.LogTerm, term), cmp.Compare(request.Index, index))
+	return order > 0 || order == 0 && replica.isPreferred(request.From, id)
 }
 
 // HandlePeerEvent reacts to the failure detector's event about node, which may be this node.
@@ -238,7 +233,6 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 	if peer == nil && node != replica.leaderID.GetNode() {
 		return
 	}
-	replica.processReady()
 	hasFailed := event == liveness.EventDown || event == liveness.EventRestarted
 	switch {
 	case replica.isClosed:
@@ -254,53 +248,46 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 
 // observeLeaderMessage reports whether Raft may step an append or a heartbeat.
 func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
-	replica.observeLeaderCommit(message.Index)
-	replica.fence.recordLeaderFloor(message.Raft.GetTerm(), message.Floor)
+	replica.observeLeaderCommit(message.Raft.CommitIndex)
+	replica.fence.recordLeaderFloor(message.Raft.Term, message.Floor)
 	// A leader that can send but not receive would interrupt each election of its successor.
-	if message.Raft.GetTerm() <= replica.hardState.Term && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
+	if message.Raft.Term <= replica.raft.GetTerm() && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
 		return false
 	}
-	return message.Raft.GetType() != raftpb.MsgApp || !replica.refusesEntries()
+	return message.Raft.Type != raft.Append || !replica.refusesEntries()
 }
 
 // observeCandidate runs before Raft steps a vote request.
 func (replica *Replica) observeCandidate(message *Message) {
-	replica.processReady()
+	isUpToDate := replica.raft.IsLogUpToDate(message.Raft.Index, message.Raft.LogTerm)
 	switch {
 	case replica.isClosed:
 	case replica.leadership != nil:
 		replica.sendHeartbeat(message.From)
-	case replica.leaderID == message.From && message.Raft.GetTerm() > replica.hardState.Term:
-		_ = replica.raft.ForgetLeader()
+	case replica.leaderID == message.From && message.Raft.Term > replica.raft.GetTerm():
+		replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
 		kept := replica.getEarlyPreVote()
-		if message.Raft.GetType() == raftpb.MsgPreVote && replica.isLogUpToDate(message.Raft) &&
-			(kept == nil || !replica.isBetterCandidate(kept, message.From, message.Raft.GetIndex(), message.Raft.GetLogTerm())) {
-			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = message.Raft, replica.host.Loop.GetMonotonicTime()
+		if message.Raft.Type == raft.PreVote && isUpToDate &&
+			(kept == nil || !replica.isBetterCandidate(kept, message.From, message.Raft.Index, message.Raft.LogTerm)) {
+			replica.election.earlyPreVote, replica.election.earlyPreVoteTime = new(message.Raft), replica.host.Loop.GetMonotonicTime()
 		}
 		replica.QueryLeader()
-	case replica.isLogUpToDate(message.Raft) && message.Raft.GetTerm() > replica.hardState.Term:
+	case isUpToDate && message.Raft.Term > replica.raft.GetTerm():
 		// Leave the candidate time to finish. Of two whose requests cross, one goes on, so that they do
 		// not split the vote. Later campaigns do not yield, in case the other cannot win.
 		replica.scheduleCampaign(replica.getCampaignBackoff())
-		index, term := replica.getLastEntry()
-		if replica.election.attemptCount == 1 && replica.isBetterCandidate(message.Raft, replica.id, index, term) {
+		index, term := replica.raft.GetLastIndex(), replica.raft.GetLastTerm()
+		if replica.election.attemptCount == 1 && replica.isBetterCandidate(&message.Raft, replica.id, index, term) {
 			replica.election.hasYielded = true
 		}
-	case message.Raft.GetType() == raftpb.MsgPreVote && replica.raft.BasicStatus().RaftState == raft.StatePreCandidate:
+	case message.Raft.Type == raft.PreVote && replica.raft.GetRole() == raft.PreCandidate:
 		// A candidate that this replica refuses may have been down or unverified during its campaign.
 		// The request is repeated, as if the network had delayed it, because the next campaign may be far off.
-		if index, term := replica.getLastEntry(); !replica.isLogUpToDate(message.Raft) {
-			replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), To: new(uint64(message.From)),
-				Term: new(replica.hardState.Term + 1), Index: &index, LogTerm: &term})
+		if !isUpToDate {
+			replica.raft.RequestPreVote(message.From)
 		}
 	}
-}
-
-// isLogUpToDate reports whether the candidate's log is at least as recent as this replica's.
-func (replica *Replica) isLogUpToDate(request *raftpb.Message) bool {
-	index, term := replica.getLastEntry()
-	return request.GetLogTerm() > term || (request.GetLogTerm() == term && request.GetIndex() >= index)
 }
 
 // QueryLeader checks that the replica's leader still leads, and that the shard still has this
@@ -311,7 +298,7 @@ func (replica *Replica) QueryLeader() {
 		return
 	}
 	replica.election.nextQueryTime = now + leaderQueryInterval
-	message := Message{Kind: KindLeaderQuery, Term: replica.hardState.Term}
+	message := Message{Kind: KindLeaderQuery, Term: replica.raft.GetTerm()}
 	if replica.leaderID == 0 {
 		replica.broadcastMessage(message)
 	} else {
@@ -328,7 +315,7 @@ func (replica *Replica) handleLeaderQuery(message *Message) {
 }
 
 func (replica *Replica) handleNotLeader(message *Message) {
-	if message.From == replica.leaderID && message.Term == replica.hardState.Term {
+	if message.From == replica.leaderID && message.Term == replica.raft.GetTerm() {
 		replica.forgetLeader()
 	}
 }

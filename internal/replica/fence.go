@@ -3,8 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
@@ -49,18 +47,18 @@ type VoterStatus struct {
 
 // GetVoterStatus returns false if the replica may have forgotten entries that it acknowledged.
 func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
-	if replica.processReady(); replica.isClosed || !replica.rejoin.IsCurrent() {
+	if replica.isClosed || !replica.rejoin.IsCurrent() {
 		return VoterStatus{}, false
 	}
 	generation := replica.state.Descriptor.Generation
 	status := VoterStatus{
 		MinGeneration:  generation + uint64(len(replica.descriptorChangeIndexes)),
 		CoversChildren: replica.rejoin.IsCurrentAfterSplit(generation + 1),
-		Term:           replica.hardState.Term,
+		Term:           replica.raft.GetTerm(),
 		LeaderFloor:    replica.getLeaderFloor(),
 		IsVoter:        replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter(),
 	}
-	status.LastIndex, status.LastTerm = replica.getLastEntry()
+	status.LastIndex, status.LastTerm = replica.raft.GetLastIndex(), replica.raft.GetLastTerm()
 	for _, record := range replica.loggedRejoins {
 		status.RejoinChecksum += record.Timestamp
 	}
@@ -72,14 +70,13 @@ func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
 
 // getCommitTerm returns the term of the last entry that is known to be committed, or zero.
 func (replica *Replica) getCommitTerm() uint64 {
-	term, _ := replica.group.Term(replica.hardState.Commit)
-	return term
+	return replica.group.GetTerm(replica.raft.GetCommitIndex())
 }
 
 // getLeaderFloor returns zero until an entry of the current term is committed. Before that, a deposed
 // leader of any earlier term can log a write that a later leader commits.
 func (replica *Replica) getLeaderFloor() hlc.Timestamp {
-	switch term := replica.hardState.Term; {
+	switch term := replica.raft.GetTerm(); {
 	case replica.getCommitTerm() != term:
 		return 0
 	case replica.leadership != nil:
@@ -94,10 +91,10 @@ func (replica *Replica) getLeaderFloor() hlc.Timestamp {
 // If the leader of campaignTerm, or its election, has left such queries unanswered, the replica
 // campaigns without a PreVote. campaignTerm may be zero.
 func (replica *Replica) QueryLeaderFloor(campaignTerm uint64) {
-	if replica.processReady(); replica.isClosed || replica.leadership != nil || !replica.rejoin.IsCurrent() {
+	if replica.isClosed || replica.leadership != nil || !replica.rejoin.IsCurrent() {
 		return
 	}
-	fence, term, now := &replica.fence, replica.hardState.Term, replica.host.Loop.GetMonotonicTime()
+	fence, term, now := &replica.fence, replica.raft.GetTerm(), replica.host.Loop.GetMonotonicTime()
 	if fence.queryTerm != term || replica.getLeaderFloor() >= fence.queriedFloor {
 		fence.queryTerm, fence.queriedFloor, fence.queryTime = term, replica.host.GetFloor(), now
 	}
@@ -105,11 +102,8 @@ func (replica *Replica) QueryLeaderFloor(campaignTerm uint64) {
 	timeout := replica.scaleElectionTimeout(floorQueryTimeout, int(term-replica.getCommitTerm())-1)
 	if term == campaignTerm && now-fence.queryTime >= timeout {
 		replica.host.stats.Campaigns++
-		replica.runCampaignStep(func() {
-			// A heartbeat from no one makes Raft a follower, which MsgTimeoutNow turns into a candidate.
-			replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: &term})
-			replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(replica.id))})
-		})
+		replica.raft.ForceElection(term + 1)
+		replica.observeRaft()
 	} else if replica.leaderID != 0 {
 		replica.sendMessage(replica.leaderID, &Message{Kind: KindLeaderQuery, Term: term})
 	} else {

@@ -1,8 +1,8 @@
 // Package replica runs one shard's state machine under Raft: proposals, applies, reads, elections,
 // membership changes and the rejoin of a restarted replica.
 //
-// Everything here belongs to the node's event loop unless its comment says otherwise. Raft's own
-// timers are not used: elections follow the node's failure detector, and an idle replica does no work.
+// Everything here belongs to the node's event loop unless its comment says otherwise.
+// Elections follow the node's failure detector, and an idle replica does no work.
 package replica
 
 import (
@@ -102,6 +102,7 @@ type Host struct {
 	stats     Stats
 	floor     floorState
 	encoder   encoder
+	decoder   decoder
 	latencies peerLatencies
 	// failoverCounts belongs to takeFailoverTurn, and lasts for one cycle.
 	failoverCounts map[[3]identity.NodeID]int

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -30,9 +30,9 @@ type Inspection struct {
 func (replica *Replica) Inspect() Inspection {
 	return Inspection{
 		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
-		Term: replica.hardState.Term, CommitIndex: replica.hardState.Commit,
-		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.getLastIndex(),
-		LastTerm:           replica.GetLogTerm(replica.getLastIndex()),
+		Term: replica.raft.GetTerm(), CommitIndex: replica.raft.GetCommitIndex(),
+		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.raft.GetLastIndex(),
+		LastTerm:           replica.GetLogTerm(replica.raft.GetLastIndex()),
 		HasUnappliedChange: len(replica.descriptorChangeIndexes) > 0,
 		IsLeader:           replica.IsLeader(), IsVerified: replica.rejoin.IsCurrent(),
 	}
@@ -40,26 +40,40 @@ func (replica *Replica) Inspect() Inspection {
 
 // GetLogTerm returns the term of the entry at index, or zero if the log does not hold it.
 func (replica *Replica) GetLogTerm(index uint64) uint64 {
-	term, _ := replica.group.Term(index)
-	return term
+	return replica.group.GetTerm(index)
 }
 
-// ListVoterSets returns the sorted replica IDs that Raft counts. outgoing is empty outside a joint configuration.
+// ListVoterSets returns the sorted replica IDs that Raft counts. The sets differ only in a joint configuration.
 func (replica *Replica) ListVoterSets() (incoming, outgoing []uint64) {
-	voters := replica.raft.Status().Config.Voters
-	return slices.Sorted(maps.Keys(voters[0])), slices.Sorted(maps.Keys(voters[1]))
+	for _, member := range replica.raft.ListMembers() {
+		if member.Sets&raft.NewVoter != 0 {
+			incoming = append(incoming, uint64(member.ID))
+		}
+		if member.Sets&raft.OldVoter != 0 {
+			outgoing = append(outgoing, uint64(member.ID))
+		}
+	}
+	slices.Sort(incoming)
+	slices.Sort(outgoing)
+	return incoming, outgoing
+}
+
+// DecodeMessage parses payload into a message of its own, whose byte slices alias payload.
+func DecodeMessage(payload []byte) (Message, error) {
+	message, err := new(decoder).decodeMessage(payload)
+	return *message, err
 }
 
 // ClassifyMessage returns the shard of an encoded message, and a number that only messages of its type have.
 func ClassifyMessage(payload []byte) (shardID identity.ShardID, messageType uint64) {
 	message, _ := DecodeMessage(payload)
-	return message.Shard, uint64(message.Kind)<<8 | uint64(message.Raft.GetType())
+	return message.Shard, uint64(message.Kind)<<8 | uint64(message.Raft.Type)
 }
 
 // InspectAppend returns the term and the commit index of an encoded message with entries, or zeros.
 func InspectAppend(payload []byte) (shardID identity.ShardID, term, commitIndex uint64) {
-	if message, _ := DecodeMessage(payload); len(message.Raft.GetEntries()) > 0 {
-		return message.Shard, message.Raft.GetTerm(), message.Raft.GetCommit()
+	if message, _ := DecodeMessage(payload); len(message.Raft.Entries) > 0 {
+		return message.Shard, message.Raft.Term, message.Raft.CommitIndex
 	}
 	return 0, 0, 0
 }

@@ -33,12 +33,12 @@ func (replica *Replica) observeLeaderCommit(index uint64) {
 // refusesEntries holds while a lagging replica has a full log. Entries that wait to be applied
 // cannot be truncated.
 func (replica *Replica) refusesEntries() bool {
-	return replica.isLagging() && replica.hardState.Commit > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
+	return replica.isLagging() && replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 
 func (replica *Replica) tickLag(now time.Duration) {
 	state, appliedIndex := &replica.lag, replica.state.AppliedIndex
-	commitIndex := max(state.leaderCommitIndex, replica.hardState.Commit)
+	commitIndex := max(state.leaderCommitIndex, replica.raft.GetCommitIndex())
 	if appliedIndex >= commitIndex {
 		*state = lagState{leaderCommitIndex: state.leaderCommitIndex}
 		return

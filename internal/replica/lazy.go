@@ -1,14 +1,14 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // The leader holds back the new entries of a lazy follower and merges them into one append, which
-// costs both sides about as much as a single entry does. To Raft this is a slow network. If the
+// costs both sides about as much as a single entry does. If the
 // prompt followers are late, the leader hedges: it sends everything at once, and treats all
 // followers as prompt for a while. See journal/prompt-followers.md.
 const (
@@ -22,8 +22,8 @@ const (
 
 // heldAppend is what a leader holds back from one follower.
 type heldAppend struct {
-	// message is nil if nothing is held.
-	message   *raftpb.Message
+	isActive bool
+	// byteCount is the size of the entries that were proposed since the last release.
 	byteCount int
 	startTime time.Duration
 	// startIndex precedes the latest held entries, and dueIndex those that were held before them. A
@@ -39,56 +39,55 @@ type hedgeState struct {
 	endTime time.Duration
 }
 
-// holdAppend reports whether it took message. Otherwise it has sent what it held.
-func (replica *Replica) holdAppend(follower *follower, message *raftpb.Message) bool {
-	held, entryCount := &follower.held, uint64(len(message.Entries))
-	isLazy := !replica.leadership.isPrompt(follower)
-	if held.message != nil && (!isLazy || message.GetIndex() != held.message.GetIndex()+uint64(len(held.message.Entries))) {
-		replica.releaseAppend(follower, 0)
+// sendAppends sends what Raft has for each follower, unless it is held.
+func (replica *Replica) sendAppends() {
+	leadership := replica.leadership
+	for position := 0; replica.leadership != nil && position < len(leadership.followers); position++ {
+		follower := leadership.followers[position]
+		if replica.raft.HasAppend(follower.Progress) && !replica.holdAppend(follower) {
+			if follower.NextIndex <= replica.raft.GetLastIndex() {
+				follower.held = heldAppend{}
+			}
+			replica.releaseAppend(follower, false)
+		}
 	}
-	switch {
-	case held.message != nil:
-		held.message.Entries = append(held.message.Entries, message.Entries...)
-	case isLazy && entryCount > 0 && message.GetIndex() >= replica.hardState.Commit:
-		if held.dueIndex = held.startIndex; held.dueIndex == 0 {
-			held.dueIndex = message.GetIndex()
-		}
-		held.message, held.startIndex, held.startTime = message, message.GetIndex(), replica.host.Loop.GetMonotonicTime()
-		message.Entries = slices.Clip(message.Entries) // Raft shares the array.
-		replica.requestLazyCheck()
-	default:
-		if entryCount > 0 {
-			*held = heldAppend{}
-		}
+}
+
+// holdAppend reports whether follower gets its new entries lazily. One that is catching up does not.
+func (replica *Replica) holdAppend(follower *follower) bool {
+	held, sentIndex := &follower.held, follower.NextIndex-1
+	if replica.leadership.isPrompt(follower) || follower.State != raft.Replicating || sentIndex == replica.raft.GetLastIndex() {
 		return false
 	}
-	for _, entry := range message.Entries {
-		held.byteCount += len(entry.Data)
+	if !held.isActive {
+		if sentIndex < replica.raft.GetCommitIndex() {
+			return false
+		}
+		held.dueIndex = cmp.Or(held.startIndex, sentIndex)
+		held.isActive, held.startIndex, held.startTime = true, sentIndex, replica.host.Loop.GetMonotonicTime()
+		replica.requestLazyCheck()
 	}
-	if held.byteCount >= maxHeldBytes || len(held.message.Entries) >= maxHeldEntryCount {
-		replica.releaseAppend(follower, flagLazy)
+	if held.byteCount >= maxHeldBytes || replica.raft.GetLastIndex()-sentIndex >= maxHeldEntryCount {
+		replica.releaseAppend(follower, true)
 	}
 	return true
 }
 
-// releaseAppend sends the held entries, if there are any, with the current commit index.
-func (replica *Replica) releaseAppend(follower *follower, flags messageFlags) {
-	message := follower.held.message
-	if message == nil {
-		return
+// releaseAppend sends follower everything that Raft permits.
+func (replica *Replica) releaseAppend(follower *follower, isLazy bool) {
+	isTimed := !follower.held.isActive && follower.sample.index == 0
+	follower.held.isActive, follower.held.byteCount, replica.isLazy = false, 0, isLazy
+	for canSend := true; canSend && replica.raft.HasAppend(follower.Progress); {
+		canSend = replica.sendAppend(follower)
 	}
-	follower.held.message, follower.held.byteCount = nil, 0
-	// The commit index of a later term may cover other entries at the same indexes.
-	if replica.hardState.Term == message.GetTerm() {
-		message.Commit = new(replica.hardState.Commit)
+	if isTimed && follower.State == raft.Replicating && follower.NextIndex-1 > follower.MatchIndex {
+		follower.sample = latencySample{follower.NextIndex - 1, replica.host.Loop.GetMonotonicTime()}
 	}
-	follower.sentCommitIndex = min(message.GetCommit(), message.GetIndex()+uint64(len(message.Entries)))
-	replica.sendMessage(follower.id, &Message{Kind: KindRaft, flags: flags, Index: replica.hardState.Commit, Raft: message})
 }
 
 // isKeepingUp reports whether follower lacks only entries that it could get within a round trip.
 func (leadership *leadership) isKeepingUp(follower *follower) bool {
-	return follower.matchIndex >= leadership.tickCommitIndex || (follower.held.dueIndex != 0 && follower.matchIndex >= follower.held.dueIndex)
+	return follower.MatchIndex >= leadership.tickCommitIndex || (follower.held.dueIndex != 0 && follower.MatchIndex >= follower.held.dueIndex)
 }
 
 func (replica *Replica) requestLazyCheck() {
@@ -98,13 +97,13 @@ func (replica *Replica) requestLazyCheck() {
 }
 
 func (replica *Replica) checkLazyFollowers() {
-	if replica.processReady(); replica.leadership == nil {
+	if replica.leadership == nil {
 		return
 	}
 	leadership, now := replica.leadership, replica.host.Loop.GetMonotonicTime()
 	hedge, limit := &leadership.hedge, replica.host.latencies.getLimit()
-	if replica.hardState.Commit >= hedge.index {
-		hedge.index, hedge.startTime = replica.getLastIndex(), now
+	if replica.raft.GetCommitIndex() >= hedge.index {
+		hedge.index, hedge.startTime = replica.raft.GetLastIndex(), now
 	}
 	if now-hedge.startTime >= limit || leadership.confirmation.isOverdue(now, limit+lazyCheckInterval/2) {
 		replica.host.stats.Hedges++
@@ -112,12 +111,12 @@ func (replica *Replica) checkLazyFollowers() {
 		replica.promptAllFollowers()
 		return
 	}
-	needsCheck := replica.hardState.Commit < hedge.index || len(leadership.confirmation.rounds) > 0
+	needsCheck := replica.raft.GetCommitIndex() < hedge.index || len(leadership.confirmation.rounds) > 0
 	for _, follower := range leadership.followers {
-		if follower.held.message != nil && now-follower.held.startTime >= maxHoldTime {
-			replica.releaseAppend(follower, flagLazy)
+		if follower.held.isActive && now-follower.held.startTime >= maxHoldTime {
+			replica.releaseAppend(follower, true)
 		}
-		needsCheck = needsCheck || follower.held.message != nil
+		needsCheck = needsCheck || follower.held.isActive
 	}
 	if needsCheck && leadership.hasLazyFollowers {
 		replica.requestLazyCheck()
@@ -131,10 +130,10 @@ func (replica *Replica) promptAllFollowers() {
 	leadership := replica.leadership
 	leadership.hasLazyFollowers = false
 	for _, follower := range leadership.followers {
-		if follower.held.message != nil {
-			replica.releaseAppend(follower, 0)
-		} else if follower.held.dueIndex != 0 && follower.matchIndex < replica.getLastIndex() {
-			replica.sendHeartbeat(follower.id) // A lazy append or its response leaves with it.
+		if follower.held.isActive {
+			replica.releaseAppend(follower, false)
+		} else if follower.held.dueIndex != 0 && follower.MatchIndex < replica.raft.GetLastIndex() {
+			replica.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
 		}
 	}
 	if len(leadership.confirmation.rounds) > 0 {

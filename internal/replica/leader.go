@@ -1,16 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -21,11 +19,12 @@ const (
 	heartbeatDelay = 200 * time.Millisecond
 	// transferRetryInterval separates the leadership transfers that a leader starts by itself.
 	transferRetryInterval = time.Second
-	// busyQuorumTickInterval separates Raft's ticks while a live and verified majority is silent. Its
+	// busyQuorumTickInterval separates the quorum ticks while a live and verified majority is silent. Its
 	// responses wait behind large entries, which a new leader would only send again.
 	busyQuorumTickInterval = 1500 * time.Millisecond
-	// maxProbeBytes is the most data in an append to a follower that may refuse it.
-	maxProbeBytes = maxAppendBytes
+	// quorumCheckTicks is how many quorum ticks pass before a leader that hears no majority steps
+	// down, or abandons a leadership transfer.
+	quorumCheckTicks = 10
 )
 
 // leadership is the state of one term as leader.
@@ -45,33 +44,28 @@ type leadership struct {
 	crossShardCount int
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
 	requestedTimestamp hlc.Timestamp
-	// Followers learn at once that the entries up to urgentIndex are committed. For later entries
-	// they learn it from the next append.
-	urgentIndex uint64
-	// isUrgent asks to raise urgentIndex to the end of the log in this cycle.
+	// isUrgent asks to announce the commit of the entries up to the end of this cycle.
 	isUrgent bool
 	// hasLazyFollowers is set while the leader's neighbors are enough for a prompt majority.
 	hasLazyFollowers bool
 	hedge            hedgeState
 
 	confirmation     confirmationState
-	transferTarget   identity.ReplicaID
 	nextTransferTime time.Duration
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
 	tickCommitIndex uint64
 	commitTime      time.Duration
-	raftTickTime    time.Duration
+	quorumTickTime  time.Duration
+	quorumTickCount int
 }
 
-// follower is what a leader knows about another replica, beyond Raft's progress.
+// follower is what a leader knows about another replica.
 type follower struct {
-	id                                       identity.ReplicaID
-	matchIndex, commitIndex, sentCommitIndex uint64
-	// isReplicating is true if its last response accepted an append.
-	isReplicating bool
-	isVerified    bool
-	isDiskFull    bool
-	isLagging     bool
+	*raft.Progress
+	commitIndex uint64
+	isVerified  bool
+	isDiskFull  bool
+	isLagging   bool
 	// needsHeartbeat is true until it responds after a change of its liveness.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
@@ -87,7 +81,7 @@ type follower struct {
 func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
 	if leadership != nil {
 		for _, follower := range leadership.followers {
-			if follower.id == id {
+			if follower.ID == id {
 				return follower
 			}
 		}
@@ -97,8 +91,11 @@ func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
 
 func (replica *Replica) startLeading() {
 	replica.host.stats.ElectionsWon++
-	replica.logger.Debug("became leader", "term", replica.hardState.Term)
-	replica.leadership = &leadership{term: replica.hardState.Term, isUrgent: true, commitTime: replica.host.Loop.GetMonotonicTime()}
+	replica.logger.Debug("became leader", "term", replica.raft.GetTerm())
+	now := replica.host.Loop.GetMonotonicTime()
+	replica.leadership = &leadership{term: replica.raft.GetTerm(), isUrgent: true, commitTime: now}
+	// The next election would be as slow as this one, so the shard serves for longer than that first.
+	replica.leadership.nextTransferTime = now + 3*(now-replica.election.termStartTime)
 	replica.updateFollowers()
 	replica.markChanged()
 	replica.stepRejoin(rejoin.LeadershipStarted{})
@@ -112,10 +109,7 @@ func (replica *Replica) stopLeading() {
 	}
 	replica.leadership = nil
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
-	if leadership.transferTarget != 0 {
-		replica.election.successor, replica.election.successorTerm = leadership.transferTarget, leadership.term+1
-	}
-	if replica.hardState.Term == leadership.term {
+	if replica.raft.GetTerm() == leadership.term {
 		replica.broadcastMessage(Message{Kind: KindNotLeader, Term: leadership.term})
 	}
 	if leadership.isReady {
@@ -130,81 +124,63 @@ func (replica *Replica) updateFollowers() {
 	var followers []*follower
 	now := replica.host.Loop.GetMonotonicTime()
 	for _, peer := range replica.state.Descriptor.Replicas {
-		if existing := replica.leadership.findFollower(peer.GetReplicaID()); existing != nil {
-			followers = append(followers, existing)
-		} else if peer.GetReplicaID() != replica.id {
-			followers = append(followers, &follower{id: peer.GetReplicaID(), progressTime: now, liveTime: now})
+		id := peer.GetReplicaID()
+		if id == replica.id {
+			continue
 		}
+		updated := cmp.Or(replica.leadership.findFollower(id), &follower{progressTime: now, liveTime: now})
+		// Raft has no erased voter, which gets no appends.
+		updated.Progress = cmp.Or(replica.raft.FindProgress(id), &raft.Progress{Member: raft.Member{ID: id}, State: raft.AwaitingSnapshot})
+		followers = append(followers, updated)
 	}
 	replica.leadership.followers = followers
 	neighbors := replica.findNeighbors(replica.host.Node)
 	for _, follower := range followers {
-		follower.isNeighbor = slices.Contains(neighbors[:], follower.id.GetNode())
+		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
 	}
 }
 
 func (replica *Replica) recordFollowerResponse(message *Message) {
-	follower, response := replica.leadership.findFollower(message.From), message.Raft
-	if follower == nil || response.GetTerm() != replica.leadership.term {
+	follower, response := replica.leadership.findFollower(message.From), &message.Raft
+	if follower == nil || response.Term != replica.leadership.term {
 		return
 	}
 	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
 	follower.isDiskFull, follower.isLagging = message.hasFlag(flagDiskFull), message.hasFlag(flagLagging)
-	follower.commitIndex = max(follower.commitIndex, message.Index)
-	follower.isReplicating = response.GetType() == raftpb.MsgAppResp && !response.GetReject()
-	if follower.isReplicating && response.GetIndex() > follower.matchIndex {
-		follower.matchIndex, follower.progressTime = response.GetIndex(), replica.host.Loop.GetMonotonicTime()
-		replica.finishSample(follower, follower.progressTime)
+	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
+	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
+		follower.progressTime = replica.host.Loop.GetMonotonicTime()
+		replica.finishSample(follower, response.Index, follower.progressTime)
 	}
 }
 
-// sendAppend drops the appends that only carry a commit index, which are half of Raft's messages.
-func (replica *Replica) sendAppend(raftMessage *raftpb.Message) {
-	isLargeProbe := replica.isLargeProbe(raftMessage)
-	if isLargeProbe {
-		raftMessage.Entries = nil
+// advanceLeader proposes, confirms and sends the work of a cycle. Each step's listeners may end the leadership.
+func (replica *Replica) advanceLeader() {
+	leadership := replica.leadership
+	if replica.hasProposal() || leadership.confirmation.isRequested() {
+		replica.choosePromptFollowers()
+		replica.proposeBatch()
 	}
-	to, lastIndex := identity.ReplicaID(raftMessage.GetTo()), raftMessage.GetIndex()+uint64(len(raftMessage.Entries))
-	message := Message{Kind: KindRaft, Index: replica.hardState.Commit, Raft: raftMessage}
-	if follower := replica.leadership.findFollower(to); follower != nil {
-		if len(raftMessage.Entries) == 0 && !isLargeProbe && follower.isReplicating && follower.sentCommitIndex >= replica.leadership.urgentIndex {
-			return
-		}
-		if replica.holdAppend(follower, raftMessage) {
-			return
-		}
-		follower.sentCommitIndex = min(raftMessage.GetCommit(), lastIndex)
-		if replica.leadership.isPrompt(follower) && follower.sample.index == 0 && lastIndex > follower.matchIndex {
-			follower.sample = latencySample{lastIndex, replica.host.Loop.GetMonotonicTime()}
-		}
+	if replica.advanceRejoin(); replica.leadership != nil {
+		replica.requestTick()
+		replica.advanceMembership()
 	}
-	replica.sendMessage(to, &message)
-}
-
-// isLargeProbe reports whether an append holds a large entry for a follower whose log Raft has yet to
-// match. Raft repeats such an append after every heartbeat, and an empty one matches as well.
-func (replica *Replica) isLargeProbe(message *raftpb.Message) (isProbe bool) {
-	if len(message.Entries) == 1 && len(message.Entries[0].Data) > maxProbeBytes {
-		replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			isProbe = isProbe || id == message.GetTo() && progress.State == tracker.StateProbe
-		})
+	if replica.leadership != nil && leadership.isUrgent {
+		leadership.isUrgent = false
+		replica.raft.AnnounceCommit()
 	}
-	return isProbe
-}
-
-// raiseUrgentIndex serves a request for urgency. The cycle's proposals must be in the log.
-func (replica *Replica) raiseUrgentIndex() {
-	if leadership := replica.leadership; leadership.isUrgent {
-		leadership.isUrgent, leadership.urgentIndex = false, replica.getLastIndex()
+	if replica.sendAppends(); replica.leadership != nil {
+		replica.startConfirmation()
 	}
 }
 
-// sendHeartbeat sends one follower the message that a Raft tick would send to all.
+// sendHeartbeat sends a follower its held entries, and a heartbeat.
 func (replica *Replica) sendHeartbeat(to identity.ReplicaID) {
 	if follower := replica.leadership.findFollower(to); follower != nil {
-		replica.releaseAppend(follower, 0)
-		replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(to)),
-			Term: new(replica.leadership.term), Commit: new(min(follower.matchIndex, replica.hardState.Commit))})
+		if follower.held.isActive {
+			replica.releaseAppend(follower, false)
+		}
+		replica.raft.SendHeartbeat(follower.Progress)
 	}
 }
 
@@ -217,10 +193,10 @@ func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event livenes
 	}
 	switch event {
 	case liveness.EventDown:
-		replica.raft.ReportUnreachable(uint64(id))
+		replica.raft.ReportUnreachable(follower.Progress)
 		replica.promptAllFollowers()
 	case liveness.EventUp, liveness.EventRestarted:
-		replica.raft.ReportUnreachable(uint64(id))
+		replica.raft.ReportUnreachable(follower.Progress)
 		follower.isVerified, follower.needsHeartbeat, follower.commitIndex = false, true, 0
 		replica.sendHeartbeat(id)
 	}
@@ -228,16 +204,12 @@ func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event livenes
 
 // tickLeader sends heartbeats to followers that lag, and keeps ticking until none does.
 func (replica *Replica) tickLeader(now time.Duration) {
-	replica.processReady()
 	leadership := replica.leadership
-	if leadership == nil {
-		return
-	}
-	lastIndex, commitIndex := replica.getLastIndex(), replica.hardState.Commit
+	lastIndex, commitIndex := replica.raft.GetLastIndex(), replica.raft.GetCommitIndex()
 	for _, follower := range leadership.followers {
-		isCurrent := follower.matchIndex == lastIndex && follower.commitIndex >= commitIndex &&
+		isCurrent := follower.MatchIndex == lastIndex && follower.commitIndex >= commitIndex &&
 			follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
-		isLive := replica.isLive(follower.id)
+		isLive := replica.isLive(follower.ID)
 		if isLive {
 			follower.liveTime = now
 			replica.checkSample(follower, now)
@@ -249,67 +221,65 @@ func (replica *Replica) tickLeader(now time.Duration) {
 		replica.requestTick()
 		if now-follower.progressTime >= heartbeatDelay {
 			follower.progressTime = now
-			replica.sendHeartbeat(follower.id)
+			replica.sendHeartbeat(follower.ID)
 		}
 	}
 	if commitIndex == lastIndex || commitIndex > leadership.tickCommitIndex {
 		leadership.commitTime = now
 	}
-	if leadership.transferTarget != 0 && replica.raft.BasicStatus().LeadTransferee == raft.None {
-		leadership.transferTarget = 0
-		replica.markChanged()
+	// A target drops the request while it may not lead.
+	replica.raft.TransferLeadership(replica.raft.GetTransferTarget())
+	if replica.tickQuorum(now); replica.leadership == nil {
+		return
 	}
-	if target := leadership.findFollower(leadership.transferTarget); target != nil && target.matchIndex == lastIndex {
-		// A target drops the request while it may not lead, and Raft sends it only once.
-		replica.sendRaftMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), To: new(uint64(target.id)), Term: new(leadership.term)})
-	}
-	replica.tickRaft(now)
 	if commitIndex < lastIndex {
 		replica.requestTick()
 	}
 	replica.tickConfirmation(now)
-	replica.advanceMembership(now)
+	replica.advanceMembership()
 	replica.transferIfIneligible()
 	leadership.tickCommitIndex = commitIndex
 }
 
-// tickRaft advances Raft's timeouts, which end a transfer or the term, while the shard makes no progress.
-func (replica *Replica) tickRaft(now time.Duration) {
+// tickQuorum advances the timeout that ends a transfer or the term, while the shard makes no progress.
+func (replica *Replica) tickQuorum(now time.Duration) {
 	leadership := replica.leadership
 	interval := replica.getStallAllowance() / quorumCheckTicks
 	switch {
-	case leadership.transferTarget != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
+	case replica.raft.GetTransferTarget() != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
 	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):
 		return
-	case replica.hasQuorumOf(func(follower *follower) bool { return follower.isVerified && replica.isLive(follower.id) }):
+	case replica.hasQuorumOf(func(follower *follower) bool { return follower.isVerified && replica.isLive(follower.ID) }):
 		interval = max(interval, busyQuorumTickInterval)
 		// A response may show that a later term has begun.
 		for _, follower := range leadership.followers {
 			follower.needsHeartbeat = true
 		}
 	}
-	if now-leadership.raftTickTime >= interval {
-		leadership.raftTickTime = now
-		replica.raft.Tick()
+	if now-leadership.quorumTickTime >= interval {
+		leadership.quorumTickTime = now
+		if leadership.quorumTickCount++; leadership.quorumTickCount%quorumCheckTicks == 0 {
+			replica.raft.TransferLeadership(0)
+			replica.election.successorTerm = 0
+			replica.raft.CheckQuorum()
+		}
+		for _, follower := range leadership.followers {
+			replica.raft.SendHeartbeat(follower.Progress)
+		}
 	}
-	replica.markChanged()
+	replica.observeRaft()
 }
 
 func (replica *Replica) isLive(id identity.ReplicaID) bool {
 	return id == replica.id || replica.host.Liveness.IsLive(id.GetNode())
 }
 
-// ReportSnapshot tells Raft that the snapshot for follower has ended.
-func (replica *Replica) ReportSnapshot(follower identity.ReplicaID, isInstalled bool) {
-	if replica.isClosed {
-		return
+// ReportSnapshot tells a leader that the snapshot for the follower id has ended.
+func (replica *Replica) ReportSnapshot(id identity.ReplicaID, isInstalled bool) {
+	if follower := replica.leadership.findFollower(id); follower != nil {
+		replica.raft.ReportSnapshot(follower.Progress, isInstalled)
+		replica.markChanged()
 	}
-	status := raft.SnapshotFailure
-	if isInstalled {
-		status = raft.SnapshotFinish
-	}
-	replica.raft.ReportSnapshot(uint64(follower), status)
-	replica.markChanged()
 }
 
 // GetReplicatedIndex returns the highest applied index that no live follower still needs.
@@ -317,8 +287,8 @@ func (replica *Replica) GetReplicatedIndex() uint64 {
 	index := replica.state.AppliedIndex
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
-			if follower.matchIndex < index && replica.isLive(follower.id) {
-				index = follower.matchIndex
+			if follower.MatchIndex < index && replica.isLive(follower.ID) {
+				index = follower.MatchIndex
 			}
 		}
 	}

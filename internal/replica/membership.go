@@ -1,15 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -37,50 +36,29 @@ func findRole(descriptor *pb.ShardDescriptor, role pb.ReplicaRole) *pb.ReplicaDe
 	return nil
 }
 
-// makeConfState derives Raft's configuration from a descriptor.
-func makeConfState(descriptor *pb.ShardDescriptor) *raftpb.ConfState {
-	state := &raftpb.ConfState{AutoLeave: new(false)}
-	isJoint := findRole(descriptor, roleIncoming) != nil
-	for _, replica := range descriptor.Replicas {
-		if replica.Role == roleLearner {
-			state.Learners = append(state.Learners, replica.Id)
-		}
-		if replica.Role == roleVoter || replica.Role == roleIncoming {
-			state.Voters = append(state.Voters, replica.Id)
-		}
-		if isJoint && (replica.Role == roleVoter || replica.Role == roleOutgoing) {
-			state.VotersOutgoing = append(state.VotersOutgoing, replica.Id)
-		}
-	}
-	return state
+var voterSetsByRole = map[pb.ReplicaRole]raft.VoterSets{
+	roleVoter: raft.Voter, roleLearner: raft.Learner, roleIncoming: raft.NewVoter, roleOutgoing: raft.OldVoter,
 }
 
-// makeConfChange derives Raft's configuration change from the replicas before and after one step.
-func makeConfChange(previous, next []*pb.ReplicaDescriptor) *raftpb.ConfChangeV2 {
-	change := &raftpb.ConfChangeV2{}
-	addChange := func(changeType raftpb.ConfChangeType, id uint64) {
-		change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(id)})
+// listMembers derives Raft's configuration from a descriptor.
+func listMembers(descriptor *pb.ShardDescriptor) (members []raft.Member) {
+	for _, peer := range descriptor.Replicas {
+		members = append(members, raft.Member{ID: peer.GetReplicaID(), Sets: voterSetsByRole[peer.Role]})
 	}
-	hasReplica := func(replicas []*pb.ReplicaDescriptor, id uint64) bool {
-		return slices.ContainsFunc(replicas, func(replica *pb.ReplicaDescriptor) bool { return replica.Id == id })
+	return members
+}
+
+// readMembershipChange returns the descriptor change at index, or nil if that is a split.
+func (replica *Replica) readMembershipChange(index uint64) (*shardpb.ChangeReplicas, error) {
+	entries, err := replica.group.GetEntries(index, index+1, 0)
+	var commands []*shardpb.Command
+	if err == nil {
+		_, commands, err = shard.DecodeEntry(entries[0])
 	}
-	for _, replica := range previous {
-		if replica.Role == roleLearner && !hasReplica(next, replica.Id) {
-			addChange(raftpb.ConfChangeRemoveNode, replica.Id)
-		}
+	if err != nil {
+		return nil, fmt.Errorf("read entry %d of shard %d: %w", index, replica.shardID, err)
 	}
-	for _, replica := range next {
-		switch {
-		case replica.Role == roleLearner && !hasReplica(previous, replica.Id):
-			addChange(raftpb.ConfChangeAddLearnerNode, replica.Id)
-		case replica.Role == roleIncoming:
-			addChange(raftpb.ConfChangeAddNode, replica.Id)
-			change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
-		case replica.Role == roleOutgoing:
-			addChange(raftpb.ConfChangeRemoveNode, replica.Id)
-		}
-	}
-	return change
+	return commands[0].GetChangeReplicas(), nil
 }
 
 // hasLeft reports whether the descriptor proves that the shard no longer has the replica id.
@@ -99,27 +77,24 @@ func (replica *Replica) cacheMemberIDs() {
 	}
 }
 
-// adoptDescriptor makes the replica follow the descriptor that job has applied.
-func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor, job *applyJob) {
-	current := replica.state.Descriptor
-	replica.cacheMemberIDs()
-	if job.entries[0].GetType() == raftpb.EntryConfChangeV2 {
-		replica.host.stats.MembershipChanges++
-		if replica.earlyDescriptor == nil {
-			replica.raft.ApplyConfChange(makeConfChange(previous.Replicas, current.Replicas))
-		}
-		replica.earlyDescriptor = nil
-		replica.watchPeers(previous, current)
-		if replica.leadership != nil {
-			replica.updateFollowers()
-			replica.announceMembership(previous)
-		} else if leader := identity.ReplicaID(replica.raft.BasicStatus().Lead); replica.hasLeft(leader) {
-			// Its messages are ignored from now on, even the one that says that it stepped down.
-			replica.forgetLeader()
-		}
-	} else {
+// adoptDescriptor makes the replica follow the descriptor that it has just applied.
+func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
+	if !bytes.Equal(replica.state.Descriptor.GetKeySpan().End, previous.GetKeySpan().End) {
 		replica.host.stats.Splits++
 		replica.checkpoint.published = replica.state
+		return
+	}
+	replica.host.stats.MembershipChanges++
+	replica.cacheMemberIDs()
+	replica.raft.SetConfiguration(listMembers(replica.state.Descriptor))
+	replica.earlyDescriptor = nil
+	replica.watchPeers(previous, replica.state.Descriptor)
+	if replica.leadership != nil {
+		replica.updateFollowers()
+		replica.announceMembership(previous)
+	} else if replica.hasLeft(replica.leaderID) {
+		// Its messages are ignored from now on, even the one that says that it stepped down.
+		replica.forgetLeader()
 	}
 }
 
@@ -140,11 +115,10 @@ func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
 
 // checkDescriptorChange reports why the leader cannot start a split or membership change now.
 func (replica *Replica) checkDescriptorChange() *pb.Error {
-	replica.processReady()
 	if failure := replica.checkLeader(); failure != nil {
 		return failure
 	}
-	if !replica.leadership.isReady || replica.leadership.transferTarget != 0 || len(replica.descriptorChangeIndexes) > 0 {
+	if !replica.leadership.isReady || replica.raft.GetTransferTarget() != 0 || len(replica.descriptorChangeIndexes) > 0 {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is changing its leader or descriptor")
 	}
 	return replica.state.CheckDescriptorChange()
@@ -156,19 +130,8 @@ func (replica *Replica) proposeDescriptorChange(command *shardpb.Command, done f
 	replica.leadership.batch.AddCommand(command)
 	replica.leadership.batched = append(replica.leadership.batched, proposal{done: func(result shard.Result) { done(result.Error) }})
 	replica.host.proposalBytes += replica.leadership.batch.GetSize()
-	entry := &raftpb.Entry{Data: replica.finishEntry()}
-	if replicas := command.GetChangeReplicas().GetReplicas(); replicas != nil {
-		change := makeConfChange(replica.state.Descriptor.Replicas, replicas)
-		change.Context = entry.Data
-		data, err := proto.Marshal(change)
-		if err != nil {
-			panic(fmt.Sprintf("shard %d: encode a configuration change: %v", replica.shardID, err))
-		}
-		entry = &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
-	}
 	replica.leadership.isUrgent = true
-	replica.stepProposal(entry)
-	replica.processReady()
+	replica.proposeEntry(replica.finishEntry())
 }
 
 func (replica *Replica) proposeReplicas(replicas []*pb.ReplicaDescriptor, done func(*pb.Error)) {
@@ -243,7 +206,7 @@ func (replica *Replica) removeLearner(done func(*pb.Error)) {
 }
 
 // advanceMembership takes the next step of a move. A step that fails is taken again later.
-func (replica *Replica) advanceMembership(now time.Duration) {
+func (replica *Replica) advanceMembership() {
 	descriptor := replica.state.Descriptor
 	if !slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter }) {
 		return
@@ -260,11 +223,11 @@ func (replica *Replica) advanceMembership(now time.Duration) {
 		replica.requestTransfer()
 	case learner == nil:
 		replica.proposeReplicas(listReplicasAfterJoint(descriptor), ignoreFailure)
-	case !replica.isLive(progress.id):
-		if now-progress.liveTime >= learnerTimeout {
+	case !replica.isLive(progress.ID):
+		if replica.host.Loop.GetMonotonicTime()-progress.liveTime >= learnerTimeout {
 			replica.removeLearner(ignoreFailure)
 		}
-	case progress.isVerified && progress.matchIndex >= replica.leadership.tickCommitIndex:
+	case progress.isVerified && progress.MatchIndex >= replica.leadership.tickCommitIndex:
 		replica.enterJointConfiguration(learner, ignoreFailure)
 	}
 }

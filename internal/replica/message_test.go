@@ -5,7 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 func encodeToBytes(message *Message) []byte {
@@ -13,20 +14,33 @@ func encodeToBytes(message *Message) []byte {
 }
 
 func makeAppendMessage() *Message {
-	return &Message{Kind: KindRaft, flags: flagVerified, Shard: 7, From: 1<<32 | 1, To: 2<<32 | 2, Index: 40, Raft: &raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), Term: new(uint64(6)), LogTerm: new(uint64(5)), Index: new(uint64(41)), Commit: new(uint64(40)),
-		Entries: []*raftpb.Entry{{Term: new(uint64(6))}, {Term: new(uint64(6)), Type: raftpb.EntryConfChangeV2.Enum(), Data: []byte("data")}},
+	return &Message{Kind: KindRaft, flags: flagVerified, Shard: 7, From: 1<<32 | 1, To: 2<<32 | 3, Floor: 99, Raft: raft.Message{
+		Type: raft.Append, From: 1<<32 | 1, To: 2<<32 | 3, Term: 6, LogTerm: 5, Index: 41, CommitIndex: 40,
+		Entries: []raft.Entry{{Term: 5, Index: 42}, {Term: 6, Index: 43, Data: []byte("data")}},
 	}}
 }
 
-func TestAppendSurvivesEncoding(t *testing.T) {
-	actual, err := DecodeMessage(encodeToBytes(makeAppendMessage()))
+func TestAppendSurvivesEncodingWithoutAllocation(t *testing.T) {
+	expected := makeAppendMessage()
+	encoded := encodeToBytes(expected)
+	actual, err := DecodeMessage(encoded)
 	require.NoError(t, err)
-	require.Equal(t, uint64(2<<32|2), actual.Raft.GetTo())
-	require.Equal(t, uint64(40), actual.Raft.GetCommit())
-	require.Len(t, actual.Raft.Entries, 2)
-	entry := actual.Raft.Entries[1]
-	require.Equal(t, []any{uint64(43), uint64(6), raftpb.EntryConfChangeV2, "data"}, []any{entry.GetIndex(), entry.GetTerm(), entry.GetType(), string(entry.Data)})
+	require.Equal(t, *expected, actual)
+	var host Host
+	require.Zero(t, testing.AllocsPerRun(10, func() {
+		decoded, _ := host.DecodeMessage(encoded)
+		host.encoder.encodeMessage(decoded)
+	}))
+}
+
+func TestEveryRaftFieldSurvivesEncoding(t *testing.T) {
+	expected := raft.Message{
+		Type: raft.Vote, IsRejected: true, IsForced: true, Term: 1, CommitIndex: 2, Index: 3, LogTerm: 4, HintIndex: 5,
+		Incarnations: raft.Incarnations{Candidate: 6, Voter: 7},
+	}
+	actual, err := DecodeMessage(encodeToBytes(&Message{Kind: KindRaft, Raft: expected}))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual.Raft)
 }
 
 func TestTruncatedMessageIsRefused(t *testing.T) {

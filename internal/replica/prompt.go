@@ -63,10 +63,10 @@ func (latencies *peerLatencies) recordOverdue(node identity.NodeID, delay time.D
 	}
 }
 
-// finishSample ends the follower's sample if its match index has reached it.
-func (replica *Replica) finishSample(follower *follower, now time.Duration) {
-	if follower.sample.index != 0 && follower.matchIndex >= follower.sample.index {
-		replica.host.latencies.recordLatency(follower.id.GetNode(), now-follower.sample.sendTime)
+// finishSample ends the follower's sample if matchIndex has reached it.
+func (replica *Replica) finishSample(follower *follower, matchIndex uint64, now time.Duration) {
+	if follower.sample.index != 0 && matchIndex >= follower.sample.index {
+		replica.host.latencies.recordLatency(follower.ID.GetNode(), now-follower.sample.sendTime)
 		follower.sample = latencySample{}
 	}
 }
@@ -74,7 +74,7 @@ func (replica *Replica) finishSample(follower *follower, now time.Duration) {
 // checkSample notices a follower whose acknowledgement is overdue.
 func (replica *Replica) checkSample(follower *follower, now time.Duration) {
 	if follower.sample.index != 0 {
-		replica.host.latencies.recordOverdue(follower.id.GetNode(), now-follower.sample.sendTime)
+		replica.host.latencies.recordOverdue(follower.ID.GetNode(), now-follower.sample.sendTime)
 	}
 }
 
@@ -98,11 +98,11 @@ func (replica *Replica) findNeighbors(node identity.NodeID) (neighbors [2]identi
 // choosePromptFollowers decides, for one cycle, whether the neighbors are enough.
 func (replica *Replica) choosePromptFollowers() {
 	leadership := replica.leadership
-	isSteady := leadership.isReady && !leadership.isUrgent && leadership.urgentIndex < replica.state.AppliedIndex && leadership.transferTarget == 0 &&
-		replica.host.Loop.GetMonotonicTime() >= leadership.hedge.endTime
+	isSteady := leadership.isReady && !leadership.isUrgent && replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex &&
+		replica.raft.GetTransferTarget() == 0 && replica.host.Loop.GetMonotonicTime() >= leadership.hedge.endTime
 	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
-		return follower.isNeighbor && follower.isVerified && follower.matchIndex+maxPromptLagEntries >= replica.hardState.Commit &&
-			!replica.host.latencies.isSlow(follower.id.GetNode()) && replica.isLive(follower.id)
+		return follower.isNeighbor && follower.isVerified && follower.MatchIndex+maxPromptLagEntries >= replica.raft.GetCommitIndex() &&
+			!replica.host.latencies.isSlow(follower.ID.GetNode()) && replica.isLive(follower.ID)
 	})
 }
 

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"fmt"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -98,28 +94,25 @@ func (replica *Replica) addProposal(added proposal, previousSize int) {
 	}
 	replica.host.proposalBytes += leadership.batch.GetSize() - previousSize
 	if leadership.batch.GetSize() >= maxBatchBytes {
-		replica.processReady()
-		if replica.leadership == leadership {
-			replica.proposeBatch()
-		}
+		replica.proposeBatch()
 	}
 	replica.markChanged()
 }
 
-// proposeBatch turns the batched commands into an entry. Raft's output must have been processed.
+// proposeBatch turns the batched commands into an entry.
 func (replica *Replica) proposeBatch() {
 	switch {
 	case !replica.hasProposal():
 	case !replica.host.Clock.HasReference():
 		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
 	default:
-		replica.stepProposal(&raftpb.Entry{Data: replica.finishEntry()})
+		replica.proposeEntry(replica.finishEntry())
 	}
 }
 
 func (replica *Replica) hasProposal() bool {
 	leadership := replica.leadership
-	return leadership.transferTarget == 0 && (len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp)
+	return replica.raft.GetTransferTarget() == 0 && (len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp)
 }
 
 // finishEntry stamps the batch, registers its proposals and returns the entry's data.
@@ -141,21 +134,19 @@ func (replica *Replica) finishEntry() []byte {
 	return leadership.batch.Finish(first)
 }
 
-// stepProposal appends entry to the log of a leader that is not transferring its leadership.
-func (replica *Replica) stepProposal(entry *raftpb.Entry) {
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(uint64(replica.id)), Entries: []*raftpb.Entry{entry}}
-	if err := replica.raft.Step(message); err != nil {
-		status := replica.raft.BasicStatus()
-		panic(fmt.Sprintf("shard %d: Raft refused a proposal (leader: %t, transferee: %d): %v",
-			replica.shardID, status.RaftState == raft.StateLeader, status.LeadTransferee, err))
+// proposeEntry appends data to the log of a leader that is not transferring its leadership.
+func (replica *Replica) proposeEntry(data []byte) {
+	replica.raft.Propose(data)
+	for _, follower := range replica.leadership.followers {
+		follower.held.byteCount += len(data)
 	}
 	replica.markChanged()
 }
 
 // deliverResults answers the proposals of an applied entry, if this leader proposed it.
-func (replica *Replica) deliverResults(entry *raftpb.Entry, results []shard.Result) {
+func (replica *Replica) deliverResults(entry raft.Entry, results []shard.Result) {
 	leadership := replica.leadership
-	if leadership == nil || len(leadership.proposed) == 0 || entry.GetTerm() != leadership.term {
+	if leadership == nil || len(leadership.proposed) == 0 || entry.Term != leadership.term {
 		return
 	}
 	head := leadership.proposed[0]

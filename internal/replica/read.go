@@ -194,13 +194,13 @@ func (replica *Replica) requestTimestamp(timestamp hlc.Timestamp) {
 	replica.reads.requestedTimestamp = max(replica.reads.requestedTimestamp, timestamp)
 	if leadership := replica.leadership; leadership != nil {
 		// highestLogTimestamp may be that of an entry which an earlier leader has overwritten.
-		if timestamp > replica.state.HighestTimestamp && replica.state.AppliedIndex == replica.getLastIndex() {
+		if timestamp > replica.state.HighestTimestamp && replica.state.AppliedIndex == replica.raft.GetLastIndex() {
 			timestamp = max(timestamp, replica.highestLogTimestamp+1)
 		}
 		leadership.requestedTimestamp = max(leadership.requestedTimestamp, timestamp)
 		replica.markChanged()
 	} else if replica.leaderID != 0 {
-		replica.sendMessage(replica.leaderID, &Message{Kind: KindTimestampRequest, Term: replica.hardState.Term, Timestamp: timestamp})
+		replica.sendMessage(replica.leaderID, &Message{Kind: KindTimestampRequest, Term: replica.raft.GetTerm(), Timestamp: timestamp})
 	}
 }
 

@@ -2,14 +2,12 @@ package replica
 
 import (
 	"cmp"
-	"fmt"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -28,7 +26,7 @@ type rejoinState struct {
 	nextRecoveryTime time.Duration
 	// unlistedLeader is a leader that joined the shard after this replica's descriptor, or zero.
 	unlistedLeader identity.ReplicaID
-	// answer belongs to the vote request that Raft has handled last.
+	// answer belongs to the vote request that the machine has handled last.
 	answer rejoin.Vote
 }
 
@@ -56,7 +54,8 @@ func (replica *Replica) GetRejoin() rejoin.Machine { return replica.rejoin.Machi
 func (replica *Replica) IsIntact() bool { return replica.getStoredRejoinRecord().IsIntact }
 
 func (replica *Replica) getStoredRejoinRecord() rejoin.Record {
-	return rejoin.Record{IsIntact: replica.hardState.IsVerified, RejoinTimestamp: replica.hardState.RejoinTimestamp}
+	stored := replica.group.GetHardState()
+	return rejoin.Record{IsIntact: stored.IsVerified, RejoinTimestamp: stored.RejoinTimestamp}
 }
 
 func (replica *Replica) getRejoinRecord() rejoin.Record {
@@ -64,7 +63,7 @@ func (replica *Replica) getRejoinRecord() rejoin.Record {
 }
 
 func (replica *Replica) storeRejoinRecord() {
-	replica.appendToLog(nil, hlc.MaxTimestamp)
+	_ = raftHost{replica}.Append(nil, replica.raft.GetHardState()) // Only entries can fail.
 	replica.host.Log.Sync(func() {})
 }
 
@@ -84,7 +83,6 @@ func (replica *Replica) tickRejoin(now time.Duration) {
 	replica.requestTick()
 	if state, timeout := &replica.rejoin, replica.host.RecoveryTimeout; now >= state.nextProbeTime {
 		state.nextProbeTime = now + probeInterval
-		replica.processReady()
 		replica.stepRejoin(rejoin.ProbeTimer{ExcludesMissingVoters: timeout > 0 && now-state.waitStartTime >= timeout})
 	}
 }
@@ -92,12 +90,11 @@ func (replica *Replica) tickRejoin(now time.Duration) {
 // advanceRejoin reports new entries, commits and applies to the machine if it waits for any.
 func (replica *Replica) advanceRejoin() {
 	if replica.rejoin.GetState() == rejoin.Admitted || replica.rejoin.HasWaitingApplicants() {
-		replica.processReady()
 		replica.stepRejoin(rejoin.LogAdvanced{})
 	}
 }
 
-// stepRejoin gives event to the machine, and performs its actions. Raft's output must have been processed.
+// stepRejoin gives event to the machine, and performs its actions.
 func (replica *Replica) stepRejoin(event rejoin.Event) {
 	if isStarted := replica.rejoin.GetIncarnation() != 0; !isStarted || replica.isClosed {
 		return
@@ -121,11 +118,11 @@ func (replica *Replica) stepRejoin(event rejoin.Event) {
 
 func (replica *Replica) makeRejoinView() (*rejoin.View, error) {
 	logged, err := replica.readLoggedDescriptor()
-	lastIndex, lastTerm := replica.getLastEntry()
+	lastIndex, lastTerm := replica.raft.GetLastIndex(), replica.raft.GetLastTerm()
 	return &rejoin.View{
 		Voters: replica.getVoterConfiguration(), Generation: replica.state.Descriptor.Generation, LoggedDescriptor: logged,
-		Term: replica.hardState.Term, LastEntry: rejoin.Position{Term: lastTerm, Index: lastIndex},
-		CommitIndex: replica.hardState.Commit, AppliedIndex: replica.state.AppliedIndex, HighestTimestamp: replica.highestLogTimestamp,
+		Term: replica.raft.GetTerm(), LastEntry: rejoin.Position{Term: lastTerm, Index: lastIndex},
+		CommitIndex: replica.raft.GetCommitIndex(), AppliedIndex: replica.state.AppliedIndex, HighestTimestamp: replica.highestLogTimestamp,
 		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.state.Rejoins.GetTimestamp(replica.id),
 		Leader: replica.leaderID, HasLostData: replica.hasLostData(), IsPreferred: replica.isPreferred,
 	}, err
@@ -144,16 +141,12 @@ func (replica *Replica) getVoterConfiguration() *pb.ShardDescriptor {
 func (replica *Replica) readLoggedDescriptor() (*pb.ShardDescriptor, error) {
 	logged := &pb.ShardDescriptor{Generation: replica.state.Descriptor.Generation, Replicas: replica.state.Descriptor.Replicas}
 	for _, index := range replica.descriptorChangeIndexes {
-		entries, err := replica.group.Entries(index, index+1, 0)
-		var commands []*shardpb.Command
-		if err == nil {
-			_, commands, err = shard.DecodeEntry(entries[0])
-		}
+		change, err := replica.readMembershipChange(index)
 		if err != nil {
-			return nil, fmt.Errorf("read entry %d of shard %d: %w", index, replica.shardID, err)
+			return nil, err
 		}
 		logged.Generation++
-		if change := commands[0].GetChangeReplicas(); change != nil {
+		if change != nil {
 			logged.Replicas = change.Replicas
 		}
 	}
@@ -203,7 +196,7 @@ func (replica *Replica) becomeCurrent(isByWitness bool) {
 	case replica.leadership != nil:
 	case replica.leaderID != 0 && replica.isLive(replica.leaderID):
 		// The response to the leader's heartbeat carries the new state.
-		replica.sendMessage(replica.leaderID, &Message{Kind: KindLeaderQuery, Term: replica.hardState.Term})
+		replica.sendMessage(replica.leaderID, &Message{Kind: KindLeaderQuery, Term: replica.raft.GetTerm()})
 	default:
 		replica.forgetLeader()
 	}
@@ -218,16 +211,16 @@ func (replica *Replica) acceptsRaftMessage(message *Message) bool {
 	if message.hasFlag(flagLeader) && message.From.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
 		state.unlistedLeader = message.From
 	}
-	switch message.Raft.GetType() {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-	case raftpb.MsgHeartbeat:
-		if !state.AcceptsHeartbeatCommit(message.Raft.GetCommit()) {
-			message.Raft.Commit = nil
+	switch message.Raft.Type {
+	case raft.Append, raft.AppendResponse, raft.HeartbeatResponse:
+	case raft.Heartbeat:
+		if !state.AcceptsHeartbeatCommit(message.Raft.Index) {
+			message.Raft.Index = 0
 		}
 	default:
 		return false
 	}
-	isAccepted := state.AcceptsAppend(message.Raft.GetTerm())
+	isAccepted := state.AcceptsAppend(message.Raft.Term)
 	if isAccepted && state.nextRecoveryTime != 0 {
 		replica.postponeRecovery() // The winner's first commit may just be slow.
 	}
@@ -254,10 +247,10 @@ func (replica *Replica) proposeRejoinOfAll() {
 	var builder shard.EntryBuilder
 	builder.AddCommand(makeRejoin(0))
 	replica.highestLogTimestamp = max(replica.highestLogTimestamp+1, hlc.MinValidTimestamp)
-	replica.stepProposal(&raftpb.Entry{Data: builder.Finish(replica.highestLogTimestamp)})
+	replica.proposeEntry(builder.Finish(replica.highestLogTimestamp))
 }
 
-func (replica *Replica) recordRejoins(entry *raftpb.Entry) error {
+func (replica *Replica) recordRejoins(entry raft.Entry) error {
 	header, commands, err := shard.DecodeEntry(entry)
 	for offset, command := range commands {
 		if logged := command.GetRejoin(); logged != nil {

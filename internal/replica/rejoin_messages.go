@@ -10,7 +10,6 @@ import (
 
 // PermitRecovery gives the replica an operator's permit for its shard.
 func (replica *Replica) PermitRecovery(permit *pb.RecoveryPermit) {
-	replica.processReady()
 	replica.stepRejoin(rejoin.Permit{Participants: rejoin.DecodeParticipants(permit)})
 }
 
@@ -42,10 +41,10 @@ func (replica *Replica) sendRejoinMessage(to identity.ReplicaID, event rejoin.Ev
 			return // It has left the shard since its probe.
 		}
 		// A truncated entry has term zero here. Raft then sends a snapshot whatever the follower holds.
-		matchTerm, _ := replica.group.Term(follower.matchIndex)
+		matchTerm := replica.group.GetTerm(follower.MatchIndex)
 		replica.sendMessage(to, &Message{
 			Kind: KindAdmission, receiverIncarnation: event.Receiver, Term: event.Term, Index: event.Index,
-			MatchIndex: follower.matchIndex, LogTerm: matchTerm,
+			MatchIndex: follower.MatchIndex, LogTerm: matchTerm,
 		})
 		replica.sendHeartbeat(to)
 	case rejoin.Nomination:
@@ -84,10 +83,10 @@ func (replica *Replica) handleProbeReply(message *Message) {
 }
 
 func (replica *Replica) handleAdmission(message *Message) {
-	actualTerm, _ := replica.group.Term(message.MatchIndex)
+	actualTerm := replica.group.GetTerm(message.MatchIndex)
 	replica.stepRejoin(rejoin.Admission{
 		From: message.From, Receiver: message.receiverIncarnation, Term: message.Term, Index: message.Index,
-		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > replica.hardState.Commit && actualTerm != message.LogTerm,
+		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > replica.raft.GetCommitIndex() && actualTerm != message.LogTerm,
 	})
 }
 

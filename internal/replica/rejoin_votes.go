@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"encoding/binary"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
@@ -35,37 +32,32 @@ func (replica *Replica) postponeRecovery() {
 func (replica *Replica) canStartRecovery() bool {
 	indexes := replica.descriptorChangeIndexes
 	return replica.host.Loop.GetMonotonicTime() >= replica.rejoin.nextRecoveryTime &&
-		(len(indexes) == 0 || indexes[0] > replica.hardState.Commit)
+		(len(indexes) == 0 || indexes[0] > replica.raft.GetCommitIndex())
 }
 
 func (replica *Replica) startRecoveryCampaign(term uint64) {
 	replica.host.stats.RecoveryElections++
-	// A heartbeat from no one makes Raft a follower, which MsgTimeoutNow turns into a candidate without PreVote.
-	replica.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(term - 1)})
-	replica.runCampaignStep(func() {
-		replica.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(replica.id))})
-	})
-	replica.processReady()
+	replica.raft.ForceElection(term)
+	replica.observeRaft()
 }
 
-func getLastPosition(voteRequest *raftpb.Message) rejoin.Position {
-	return rejoin.Position{Term: voteRequest.GetLogTerm(), Index: voteRequest.GetIndex()}
+func getLastPosition(voteRequest *raft.Message) rejoin.Position {
+	return rejoin.Position{Term: voteRequest.LogTerm, Index: voteRequest.Index}
 }
 
 // addressVoteRequest adds the incarnations to message, and reports whether it may be sent.
-func (replica *Replica) addressVoteRequest(message *Message) bool {
-	voter := identity.ReplicaID(message.Raft.GetTo())
-	request, isValid := replica.rejoin.MakeVoteRequest(voter, message.Raft.GetTerm(), getLastPosition(message.Raft))
-	message.senderIncarnation, message.receiverIncarnation = request.Candidate, request.Voter
+func (replica *Replica) addressVoteRequest(message *raft.Message) bool {
+	request, isValid := replica.rejoin.MakeVoteRequest(message.To, message.Term, getLastPosition(message))
+	message.Incarnations = raft.Incarnations{Candidate: uint64(request.Candidate), Voter: uint64(request.Voter)}
 	return isValid
 }
 
 func (replica *Replica) handleVoteRequest(message *Message) {
-	replica.processReady()
+	incarnations := &message.Raft.Incarnations
 	replica.rejoin.answer = rejoin.Vote{}
 	replica.stepRejoin(rejoin.VoteRequest{
-		From: message.From, Candidate: message.senderIncarnation, Voter: message.receiverIncarnation,
-		Term: message.Raft.GetTerm(), LastEntry: getLastPosition(message.Raft), NextIncarnation: replica.host.drawIncarnation(),
+		From: message.From, Candidate: rejoin.Incarnation(incarnations.Candidate), Voter: rejoin.Incarnation(incarnations.Voter),
+		Term: message.Raft.Term, LastEntry: getLastPosition(&message.Raft), NextIncarnation: replica.host.drawIncarnation(),
 	})
 	if replica.rejoin.answer.Candidate == 0 {
 		return
@@ -73,38 +65,21 @@ func (replica *Replica) handleVoteRequest(message *Message) {
 	if replica.rejoin.IsCurrent() {
 		replica.observeCandidate(message)
 	}
-	replica.stepRaft(message.Raft)
-	replica.processReady() // It labels the response before another request replaces the answer.
-}
-
-// labelVotes stores the answer's incarnations in Raft's vote, if responses has one, until the log is synced.
-func (replica *Replica) labelVotes(responses []*raftpb.Message) {
-	for _, response := range responses {
-		if response.GetType() == raftpb.MsgVoteResp {
-			label := binary.LittleEndian.AppendUint64(nil, uint64(replica.rejoin.answer.Candidate))
-			response.Context = binary.LittleEndian.AppendUint64(label, uint64(replica.rejoin.answer.Voter))
-		}
-	}
-}
-
-// addressVote moves the label of labelVotes to message.
-func addressVote(message *Message) {
-	label := message.Raft.Context
-	message.Raft.Context = nil
-	message.receiverIncarnation = rejoin.Incarnation(binary.LittleEndian.Uint64(label))
-	message.senderIncarnation = rejoin.Incarnation(binary.LittleEndian.Uint64(label[8:]))
+	incarnations.Voter = uint64(replica.rejoin.answer.Voter) // The vote names the incarnation that it begins.
+	replica.stepRaft(&message.Raft)
 }
 
 func (replica *Replica) handleVote(message *Message) {
-	replica.processReady()
+	incarnations := &message.Raft.Incarnations
 	replica.stepRejoin(rejoin.Vote{
-		From: message.From, Candidate: message.receiverIncarnation, Voter: message.senderIncarnation,
-		Term: message.Raft.GetTerm(), HasLostData: message.hasFlag(flagDataLoss),
+		From: message.From, Candidate: rejoin.Incarnation(incarnations.Candidate), Voter: rejoin.Incarnation(incarnations.Voter),
+		Term: message.Raft.Term, HasLostData: message.hasFlag(flagDataLoss),
 	})
 }
 
 func (replica *Replica) countVotes(votes rejoin.CountVotes) {
 	for _, voter := range votes.Voters {
-		replica.stepRaft(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: new(uint64(voter)), Term: new(votes.Term)})
+		replica.raft.CountVote(voter, votes.Term)
 	}
+	replica.observeRaft()
 }

@@ -5,27 +5,13 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
-)
-
-const (
-	// These sizes also bound the work of one cycle while a follower catches up, on both of the loops.
-	// See journal/catch-up-bursts.md.
-	maxAppendBytes      = 256 << 10
-	maxInflightBytes    = 2 << 20
-	maxInflightMessages = 1024
-	maxApplyingBytes    = 4 << 20
-	// quorumCheckTicks is how many Raft ticks pass before a leader that hears no majority steps
-	// down, or abandons a leadership transfer.
-	quorumCheckTicks = 10
 )
 
 // Replica is one member of a shard's Raft group.
@@ -36,15 +22,16 @@ type Replica struct {
 	logger  *slog.Logger
 	machine *shard.Machine
 	group   *raftlog.Group
-	raft    *raft.RawNode
+	raft    raft.Node
 	// memberIDs are the descriptor's first replicas. They save seven cache misses for each message.
 	memberIDs [5]identity.ReplicaID
 
 	// state is the machine's state after the last apply that the loop has seen finish.
 	state *shard.State
-	// hardState is Raft's latest. Its Commit may be ahead of the log's copy.
-	hardState raftlog.HardState
-	leaderID  identity.ReplicaID
+	// leaderID, observedRole and observedTerm are Raft's at the last observeRaft. leaderID is zero after Close.
+	leaderID     identity.ReplicaID
+	observedRole raft.Role
+	observedTerm uint64
 	// highestLogTimestamp is at or above every timestamp in the checkpoint and the log.
 	highestLogTimestamp hlc.Timestamp
 	// descriptorChangeIndexes are the unapplied splits and membership changes, in log order.
@@ -65,7 +52,9 @@ type Replica struct {
 	lag        lagState
 	fence      fenceState
 
-	// isLazy is set if the leader's last append was lazy.
+	// finishSyncFunc is bound once, to avoid an allocation for each sync.
+	finishSyncFunc func()
+	// isLazy is set if the last append that the replica sent or received was lazy.
 	isLazy bool
 
 	queueMembership uint8
@@ -92,36 +81,21 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 	}
 	replica.cacheMemberIDs()
 	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
-	replica.hardState = replica.group.GetHardState()
-	for index := state.AppliedIndex + 1; index <= replica.getLastIndex(); {
-		entries, err := replica.group.Entries(index, replica.getLastIndex()+1, maxApplyingBytes)
+	stored, lastIndex := replica.group.GetHardState(), replica.group.GetLastIndex()
+	for index := state.AppliedIndex + 1; index <= lastIndex; {
+		entries, err := replica.group.GetEntries(index, lastIndex+1, maxApplyingBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read entry %d of shard %d: %w", index, replica.shardID, err)
 		}
-		if _, err := replica.recordEntries(entries); err != nil {
+		if _, err := replica.recordEntries(entries, stored.Commit); err != nil {
 			return nil, err
 		}
 		index += uint64(len(entries))
 	}
-	var err error
-	replica.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(replica.id),
-		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             1,
-		Storage:                   raftStorage{replica.group, replica},
-		Applied:                   state.AppliedIndex,
-		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxAppendBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
-		MaxInflightMsgs:           maxInflightMessages,
-		MaxInflightBytes:          maxInflightBytes,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		DisableProposalForwarding: true,
-		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{replica.logger},
-	})
-	return replica, err
+	hardState := raft.HardState{Term: stored.Term, Vote: identity.ReplicaID(stored.Vote), CommitIndex: stored.Commit}
+	replica.raft = raft.NewNode(raftHost{replica}, replica.id, hardState, lastIndex, listMembers(state.Descriptor))
+	replica.observedTerm, replica.finishSyncFunc = stored.Term, replica.finishSync
+	return replica, nil
 }
 
 // Start makes the replica take part in its shard. A Current replica waits campaignDelay for a
@@ -173,7 +147,7 @@ func (replica *Replica) watchPeers(previous, current *pb.ShardDescriptor) {
 
 // recordEntries notes the timestamps, rejoins and descriptor changes of entries that replace the
 // log's suffix, and returns their erasure watermark.
-func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, error) {
+func (replica *Replica) recordEntries(entries []raft.Entry, commitIndex uint64) (hlc.Timestamp, error) {
 	lowestTimestamp := hlc.MaxTimestamp
 	for _, entry := range entries {
 		header, err := shard.ReadEntryHeader(entry)
@@ -181,19 +155,20 @@ func (replica *Replica) recordEntries(entries []*raftpb.Entry) (hlc.Timestamp, e
 			err = replica.recordRejoins(entry)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.GetIndex(), replica.shardID, err)
+			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.Index, replica.shardID, err)
 		}
 		indexes := replica.descriptorChangeIndexes
-		for len(indexes) > 0 && indexes[len(indexes)-1] >= entry.GetIndex() {
+		for len(indexes) > 0 && indexes[len(indexes)-1] >= entry.Index {
 			indexes = indexes[:len(indexes)-1]
 		}
 		if header.ChangesDescriptor {
-			indexes = append(indexes, entry.GetIndex())
+			indexes = append(indexes, entry.Index)
 		}
 		replica.descriptorChangeIndexes = indexes
-		lowestTimestamp = min(lowestTimestamp, replica.recordWatermark(entry, header))
+		replica.apply.newBytes += len(entry.Data)
+		lowestTimestamp = min(lowestTimestamp, replica.recordWatermark(entry, header, commitIndex))
 		replica.highestLogTimestamp = max(replica.highestLogTimestamp, header.LastTimestamp)
-		replica.fence.recordLeaderFloor(entry.GetTerm(), header.LastTimestamp)
+		replica.fence.recordLeaderFloor(entry.Term, header.LastTimestamp)
 	}
 	return lowestTimestamp, nil
 }
@@ -223,7 +198,7 @@ func (replica *Replica) GetMachine() *shard.Machine { return replica.machine }
 func (replica *Replica) GetState() *shard.State { return replica.state }
 
 // GetCommitIndex returns the highest index that the replica knows to be committed.
-func (replica *Replica) GetCommitIndex() uint64 { return replica.hardState.Commit }
+func (replica *Replica) GetCommitIndex() uint64 { return replica.raft.GetCommitIndex() }
 
 // GetHighestLogTimestamp returns a timestamp at or above every one in the checkpoint and the log.
 func (replica *Replica) GetHighestLogTimestamp() hlc.Timestamp { return replica.highestLogTimestamp }
@@ -239,8 +214,8 @@ func (replica *Replica) IsClosed() bool { return replica.isClosed }
 
 // GetRoute returns the descriptor and the best known leader.
 func (replica *Replica) GetRoute() *pb.Route {
-	route := &pb.Route{Shard: replica.state.Descriptor, LeaderNodeId: uint32(replica.leaderID.GetNode()), Term: replica.hardState.Term}
-	if replica.leaderID == 0 && replica.election.successorTerm == replica.hardState.Term {
+	route := &pb.Route{Shard: replica.state.Descriptor, LeaderNodeId: uint32(replica.leaderID.GetNode()), Term: replica.raft.GetTerm()}
+	if replica.leaderID == 0 && replica.election.successorTerm == replica.raft.GetTerm() {
 		route.LeaderNodeId = uint32(replica.election.successor.GetNode())
 	}
 	return route

@@ -38,9 +38,9 @@ type FollowerStatus struct {
 // GetStatus returns the replica's current status.
 func (replica *Replica) GetStatus() Status {
 	status := Status{
-		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.hardState.Term,
+		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.raft.GetTerm(),
 		IsLeader: replica.leadership != nil, IsVerified: replica.rejoin.IsCurrent(), IsIntact: replica.rejoin.IsIntact(),
-		WaitReason: replica.getWaitReason(), LastIndex: replica.getLastIndex(), CommitIndex: replica.hardState.Commit,
+		WaitReason: replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
 		HasLostData: replica.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
@@ -49,7 +49,7 @@ func (replica *Replica) GetStatus() Status {
 	}
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
-			status.Followers = append(status.Followers, FollowerStatus{follower.id, follower.matchIndex, replica.isLive(follower.id), follower.isVerified})
+			status.Followers = append(status.Followers, FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified})
 		}
 	}
 	return status

@@ -9,7 +9,6 @@ import (
 // TransferLeadership starts to hand the leadership to the replica on node, or to the best
 // follower if node is zero. Writes wait until the transfer ends.
 func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
-	replica.processReady()
 	leadership := replica.leadership
 	if leadership == nil {
 		return replica.newNotLeaderError()
@@ -19,7 +18,7 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	}
 	var target *follower
 	for _, follower := range leadership.followers {
-		if (node == 0 || follower.id.GetNode() == node) && replica.canSucceed(follower) && (node == 0 || !follower.isLagging) &&
+		if (node == 0 || follower.ID.GetNode() == node) && replica.canSucceed(follower) && (node == 0 || !follower.isLagging) &&
 			(target == nil || replica.isBetterSuccessor(follower, target)) {
 			target = follower
 		}
@@ -28,33 +27,36 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has no verified, up-to-date voter that can lead (requested node: %d)", node)
 	}
 	replica.host.stats.LeaderTransfers++
-	leadership.transferTarget = target.id
+	if replica.raft.GetTransferTarget() != target.ID {
+		leadership.quorumTickCount = 0
+	}
+	replica.election.successor, replica.election.successorTerm = target.ID, leadership.term+1
 	leadership.nextTransferTime = replica.host.Loop.GetMonotonicTime() + transferRetryInterval
 	replica.promptAllFollowers()
 	// A replica does not campaign before it has applied the membership changes that it knows of.
-	replica.sendHeartbeat(target.id)
-	replica.raft.TransferLeader(uint64(target.id))
+	replica.sendHeartbeat(target.ID)
+	replica.raft.TransferLeadership(target.ID)
 	replica.markChanged()
 	return nil
 }
 
 // canSucceed reports whether follower could take over without a long pause in writes.
 func (replica *Replica) canSucceed(follower *follower) bool {
-	role := replica.state.Descriptor.FindReplica(follower.id.GetNode()).GetRole()
+	role := replica.state.Descriptor.FindReplica(follower.ID.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
 		follower.isVerified && replica.leadership.isKeepingUp(follower) &&
-		replica.host.Liveness.CanLead(follower.id.GetNode())
+		replica.host.Liveness.CanLead(follower.ID.GetNode())
 }
 
 // isBetterSuccessor puts the followers that lag or have just stalled last.
 func (replica *Replica) isBetterSuccessor(left, right *follower) bool {
 	isFit := func(follower *follower) bool {
-		return !follower.isLagging && replica.host.Liveness.IsStable(follower.id.GetNode())
+		return !follower.isLagging && replica.host.Liveness.IsStable(follower.ID.GetNode())
 	}
 	if isFit(left) != isFit(right) {
 		return isFit(left)
 	}
-	return replica.isPreferred(left.id, right.id)
+	return replica.isPreferred(left.ID, right.ID)
 }
 
 // requestTransfer hands the leadership to any follower, unless an attempt was made recently.
@@ -73,14 +75,14 @@ func (replica *Replica) transferIfIneligible() {
 	}
 }
 
-// acceptTransfer reports whether Raft may step a MsgTimeoutNow now. One that has no effect blocks
+// acceptTransfer reports whether Raft may step a TimeoutNow now. One that has no effect blocks
 // the leader's writes until the transfer times out. So a node that has just begun to drain accepts
 // it, and a replica holds it while Raft would refuse to campaign.
 func (replica *Replica) acceptTransfer(message *Message) bool {
 	if replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining != 0 {
 		return false
 	}
-	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.raft.BasicStatus().GetCommit() {
+	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.raft.GetCommitIndex() {
 		held := *message
 		replica.election.heldTransfer = &held
 		return false
@@ -88,7 +90,7 @@ func (replica *Replica) acceptTransfer(message *Message) bool {
 	return true
 }
 
-// resumeTransfer handles a held MsgTimeoutNow again, as if the network had delayed it.
+// resumeTransfer handles a held TimeoutNow again, as if the network had delayed it.
 func (replica *Replica) resumeTransfer() {
 	if held := replica.election.heldTransfer; held != nil {
 		replica.election.heldTransfer = nil

@@ -1,9 +1,8 @@
 package replica
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -29,10 +28,10 @@ func (replica *Replica) requestAnchor() bool {
 }
 
 // recordWatermark returns the erasure watermark of an entry that replaces the log's suffix.
-func (replica *Replica) recordWatermark(entry *raftpb.Entry, header shard.EntryHeader) hlc.Timestamp {
+func (replica *Replica) recordWatermark(entry raft.Entry, header shard.EntryHeader, commitIndex uint64) hlc.Timestamp {
 	anchor := &replica.anchor
 	isRecovery := header.HasRejoin && header.CommandCount == 1 && header.LastTimestamp == replica.loggedRejoins.GetTimestamp(0)
-	if isRecovery || entry.GetIndex() <= anchor.index {
+	if isRecovery || entry.Index <= anchor.index {
 		*anchor = anchorEntry{}
 	}
 	if isRecovery || header.FirstTimestamp == 0 {
@@ -41,8 +40,8 @@ func (replica *Replica) recordWatermark(entry *raftpb.Entry, header shard.EntryH
 	// A follower may log a value before it has applied the anchor.
 	committedTimestamp := replica.state.HighestTimestamp
 	if anchor.index == 0 {
-		*anchor = anchorEntry{entry.GetIndex(), header.FirstTimestamp}
-	} else if anchor.index <= replica.hardState.Commit {
+		*anchor = anchorEntry{entry.Index, header.FirstTimestamp}
+	} else if anchor.index <= commitIndex {
 		committedTimestamp = max(committedTimestamp, anchor.timestamp)
 	}
 	return min(header.FirstTimestamp, shard.GetEntryWatermark(entry, committedTimestamp))

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"sort"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -45,7 +44,7 @@ type Outcome struct {
 // the descriptor is passed alone, with no checkpoint in flight, and always yields its result.
 // A split that finds the disk full returns ErrSplitNeedsSpace, changes nothing, and may be passed again.
 // After any other error the machine refuses every apply, read and checkpoint; reopen it from its last checkpoint.
-func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outcome, error) {
+func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome, error) {
 	if failure := machine.failure.Load(); failure != nil {
 		return Outcome{}, *failure
 	}
@@ -79,7 +78,7 @@ func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outco
 			return Outcome{}, err
 		}
 		if err != nil {
-			failure := fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), machine.state.Descriptor.GetId(), err)
+			failure := fmt.Errorf("apply entry %d of shard %d: %w", entry.Index, machine.state.Descriptor.GetId(), err)
 			machine.failure.Store(&failure)
 			return Outcome{}, failure
 		}
@@ -89,15 +88,15 @@ func (machine *Machine) Apply(entries []*raftpb.Entry, needsResults bool) (Outco
 	return outcome, nil
 }
 
-func (machine *Machine) advancePosition(entry *raftpb.Entry, header EntryHeader) error {
+func (machine *Machine) advancePosition(entry raft.Entry, header EntryHeader) error {
 	state := &machine.state
-	if entry.GetIndex() != state.AppliedIndex+1 {
+	if entry.Index != state.AppliedIndex+1 {
 		return fmt.Errorf("expected index %d", state.AppliedIndex+1)
 	}
 	if header.CommandCount > 0 && header.FirstTimestamp <= state.HighestTimestamp {
 		return fmt.Errorf("first timestamp %d is not above the highest applied timestamp %d", header.FirstTimestamp, state.HighestTimestamp)
 	}
-	state.AppliedIndex, state.AppliedTerm = entry.GetIndex(), entry.GetTerm()
+	state.AppliedIndex, state.AppliedTerm = entry.Index, entry.Term
 	state.HighestTimestamp = max(state.HighestTimestamp, header.LastTimestamp)
 	return nil
 }

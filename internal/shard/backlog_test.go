@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -20,7 +20,7 @@ import (
 // testLog builds the entries of one shard, with consecutive timestamps from 1.
 type testLog struct {
 	builder EntryBuilder
-	entries []*raftpb.Entry
+	entries []raft.Entry
 	// highest is the timestamp of the last command added.
 	highest hlc.Timestamp
 }
@@ -42,7 +42,7 @@ func (log *testLog) addRangeDelete(start, end []byte, cutoff hlc.Timestamp) {
 	log.addWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: start, End: end}}, Cutoff: uint64(cutoff)})
 }
 
-func (log *testLog) finishEntry() []*raftpb.Entry {
+func (log *testLog) finishEntry() []raft.Entry {
 	if count := log.builder.GetCount(); count > 0 {
 		log.entries = append(log.entries, makeEntry(len(log.entries), log.builder.Finish(log.highest+1-hlc.Timestamp(count))))
 	}
@@ -112,7 +112,7 @@ func TestDigestDoesNotDependOnHowTheBacklogIsDrained(t *testing.T) {
 				machine.insertTombstones()
 			}
 		}
-		_, err := machine.Apply([]*raftpb.Entry{makeEntry(0, new(EntryBuilder).Finish(log.highest))}, false)
+		_, err := machine.Apply([]raft.Entry{makeEntry(0, new(EntryBuilder).Finish(log.highest))}, false)
 		require.NoError(t, err)
 		require.Equal(t, expected, computeDigests(t, machine, log.highest), "permutation of seed %d", seed)
 	}

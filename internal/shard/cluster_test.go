@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -109,8 +109,8 @@ func (node *testNode) installSnapshot(source *testNode, shardID uint64) {
 
 // applyLog applies the entries of log that the shard lacks, in batches as large as Apply permits,
 // and returns the results of the last one.
-func (node *testNode) applyLog(shardID uint64, log []*raftpb.Entry, needsResults bool) (results []Result) {
-	changesDescriptor := func(entry *raftpb.Entry) bool {
+func (node *testNode) applyLog(shardID uint64, log []raft.Entry, needsResults bool) (results []Result) {
+	changesDescriptor := func(entry raft.Entry) bool {
 		header, err := ReadEntryHeader(entry)
 		require.NoError(node.t, err)
 		return header.ChangesDescriptor
@@ -141,7 +141,7 @@ func (node *testNode) applyLog(shardID uint64, log []*raftpb.Entry, needsResults
 type testCluster struct {
 	t      testing.TB
 	random *rand.Rand
-	logs   map[uint64][]*raftpb.Entry
+	logs   map[uint64][]raft.Entry
 	// buffering never flushes. compacting flushes and compacts after each entry. restarting crashes
 	// after each entry, and replays from an occasional checkpoint. flushing has a checkpoint in flight
 	// while it applies and compacts. receiving installs snapshots. lagging applies only before a read.
@@ -150,7 +150,7 @@ type testCluster struct {
 
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	return &testCluster{
-		t: t, random: rand.New(rand.NewPCG(seed, 1)), logs: map[uint64][]*raftpb.Entry{},
+		t: t, random: rand.New(rand.NewPCG(seed, 1)), logs: map[uint64][]raft.Entry{},
 		buffering: newTestNode(t, seed), compacting: newTestNode(t, seed), restarting: newTestNode(t, seed),
 		flushing: newTestNode(t, seed), receiving: newTestNode(t, seed), lagging: newTestNode(t, seed),
 	}
@@ -177,8 +177,8 @@ func (cluster *testCluster) applyLogs(node *testNode) {
 	}
 }
 
-func makeEntry(index int, data []byte) *raftpb.Entry {
-	return &raftpb.Entry{Index: new(uint64(InitialIndex + 1 + index)), Term: new(uint64(InitialTerm + 1)), Data: data}
+func makeEntry(index int, data []byte) raft.Entry {
+	return raft.Entry{Index: uint64(InitialIndex + 1 + index), Term: InitialTerm + 1, Data: data}
 }
 
 // commitCommand logs command, or an empty entry if it is nil, and returns the result on which the nodes agree.

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -164,29 +162,22 @@ func (builder *EntryBuilder) Finish(first hlc.Timestamp) []byte {
 }
 
 // ReadEntryHeader decodes the header of entry. It is zero for an entry that Raft itself created.
-func ReadEntryHeader(entry *raftpb.Entry) (EntryHeader, error) {
+func ReadEntryHeader(entry raft.Entry) (EntryHeader, error) {
 	header, _, err := openEntry(entry)
 	return header, err
 }
 
 // openEntry returns the header of entry and what follows it.
-func openEntry(entry *raftpb.Entry) (EntryHeader, entryBody, error) {
-	data := entry.GetData()
-	if entry.GetType() != raftpb.EntryNormal {
-		var change raftpb.ConfChangeV2
-		if err := proto.Unmarshal(data, &change); err != nil {
-			return EntryHeader{}, entryBody{}, fmt.Errorf("decode the configuration change of entry %d: %w", entry.GetIndex(), err)
-		}
-		data = change.GetContext()
-	}
+func openEntry(entry raft.Entry) (EntryHeader, entryBody, error) {
+	data := entry.Data
 	if len(data) == 0 {
 		return EntryHeader{}, entryBody{}, nil
 	}
 	if data[0] != entryFormatVersion {
-		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has format version %d, expected %d", entry.GetIndex(), data[0], entryFormatVersion)
+		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has format version %d, expected %d", entry.Index, data[0], entryFormatVersion)
 	}
 	if len(data) < entryHeaderBytes {
-		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has %d bytes, expected at least %d", entry.GetIndex(), len(data), entryHeaderBytes)
+		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has %d bytes, expected at least %d", entry.Index, len(data), entryHeaderBytes)
 	}
 	flags, count := data[1], int(binary.LittleEndian.Uint32(data[2:]))
 	body := entryBody{data[entryHeaderBytes:], flags&flagCompressed != 0}
@@ -196,7 +187,7 @@ func openEntry(entry *raftpb.Entry) (EntryHeader, entryBody, error) {
 	changesDescriptor := flags&flagChangesDescriptor != 0
 	if flags > knownFlags || changesDescriptor && count != 1 || count*commandHeaderBytes > commandBytes || last < first {
 		return EntryHeader{}, entryBody{}, fmt.Errorf("entry %d has an invalid header: flags %#x, first timestamp %d, %d commands in %d bytes",
-			entry.GetIndex(), flags, first, count, commandBytes)
+			entry.Index, flags, first, count, commandBytes)
 	}
 	return EntryHeader{
 		FirstTimestamp: first, LastTimestamp: last, CommandCount: count, CommandBytes: commandBytes, ChangesDescriptor: changesDescriptor,
@@ -217,14 +208,14 @@ func cutCommand(commands []byte) (encoding byte, body, rest []byte, err error) {
 }
 
 // DecodeEntry returns the header and commands of entry, for tools that inspect a log.
-func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
+func DecodeEntry(entry raft.Entry) (EntryHeader, []*shardpb.Command, error) {
 	header, body, err := openEntry(entry)
 	if err != nil {
 		return header, nil, err
 	}
 	remaining, err := body.getCommands(new([]byte))
 	if err != nil {
-		return header, nil, fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+		return header, nil, fmt.Errorf("decode entry %d: %w", entry.Index, err)
 	}
 	commands := make([]*shardpb.Command, header.CommandCount)
 	for index := range commands {
@@ -233,7 +224,7 @@ func DecodeEntry(entry *raftpb.Entry) (EntryHeader, []*shardpb.Command, error) {
 			commands[index], err = new(commandDecoder).decodeCommand(encoding, body)
 		}
 		if err != nil {
-			return header, nil, fmt.Errorf("decode command %d of entry %d: %w", index, entry.GetIndex(), err)
+			return header, nil, fmt.Errorf("decode command %d of entry %d: %w", index, entry.Index, err)
 		}
 		remaining = rest
 	}

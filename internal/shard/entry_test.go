@@ -6,12 +6,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -62,7 +62,7 @@ func TestGoldenEntryAndMetadata(t *testing.T) {
 	}
 
 	machine := newTestNode(t, 0).machines[firstShardID]
-	_, err = machine.Apply([]*raftpb.Entry{entry}, false)
+	_, err = machine.Apply([]raft.Entry{entry}, false)
 	require.NoError(t, err)
 	require.Equal(t, goldenMetadata, hex.EncodeToString(encodeMetadata(machine.GetState(), &machine.results)))
 	state, err := ReadCheckpointState(decodeHex(t, goldenMetadata))
@@ -84,7 +84,7 @@ func TestCommandsAreStampedAboveTheTimestampsThatTheyName(t *testing.T) {
 		require.Panics(t, func() { builder.Finish(200) })
 		data := builder.Finish(201)
 		data[6] = 200
-		_, err := newTestNode(t, 0).machines[firstShardID].Apply([]*raftpb.Entry{makeEntry(0, data)}, false)
+		_, err := newTestNode(t, 0).machines[firstShardID].Apply([]raft.Entry{makeEntry(0, data)}, false)
 		require.ErrorContains(t, err, "has timestamp 200, expected one above 200")
 	}
 }
@@ -132,7 +132,7 @@ func TestLargeEntryIsEncodedWithoutACopy(t *testing.T) {
 
 func TestApplyRefusesWhatItCannotInterpret(t *testing.T) {
 	golden := decodeHex(t, goldenEntry)
-	for expected, entries := range map[string][]*raftpb.Entry{
+	for expected, entries := range map[string][]raft.Entry{
 		"format version 2":                        {makeEntry(0, append([]byte{2}, golden[1:]...))},
 		"flags 0x10":                              {makeEntry(0, append([]byte{1, 16}, golden[2:]...))},
 		"command encoding 3":                      {makeEntry(0, slices.Concat(golden[:entryHeaderBytes], []byte{3}, golden[entryHeaderBytes+1:]))},
@@ -160,18 +160,15 @@ func TestMembershipChangeChecksTheGenerationAndBlocksSplits(t *testing.T) {
 	replicas := append(slices.Clone(machine.GetState().Descriptor.Replicas), &pb.ReplicaDescriptor{Id: 2<<32 | 2, Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER})
 	change := &shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: &shardpb.ChangeReplicas{Generation: 1, Replicas: replicas, NextReplicaSequence: 3}}}
 	for index, expected := range []string{"at 1", "WRONG_SHARD"} {
-		data, err := proto.Marshal(&raftpb.ConfChangeV2{Context: encodeCommand(hlc.Timestamp(index+1), change)})
-		require.NoError(t, err)
-		entry := makeEntry(index, data)
-		entry.Type = raftpb.EntryConfChangeV2.Enum()
-		outcome, err := machine.Apply([]*raftpb.Entry{entry}, false)
+		entry := makeEntry(index, encodeCommand(hlc.Timestamp(index+1), change))
+		outcome, err := machine.Apply([]raft.Entry{entry}, false)
 		require.NoError(t, err)
 		require.Equal(t, expected, formatResult(outcome.Results[0][0]))
 		require.EqualValues(t, 2, machine.GetState().Descriptor.Generation)
 		require.Len(t, machine.GetState().Descriptor.Replicas, 2)
 	}
 	split := &shardpb.Command{Kind: &shardpb.Command_Split{Split: &shardpb.Split{Generation: 2, Keys: [][]byte{[]byte("m")}, ShardIds: []uint64{3}}}}
-	outcome, err := machine.Apply([]*raftpb.Entry{makeEntry(2, encodeCommand(3, split))}, false)
+	outcome, err := machine.Apply([]raft.Entry{makeEntry(2, encodeCommand(3, split))}, false)
 	require.NoError(t, err)
 	require.Equal(t, "UNAVAILABLE", formatResult(outcome.Results[0][0]))
 }
@@ -192,7 +189,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entry, machine := makeEntry(0, data), newTestNode(t, 0).machines[firstShardID]
 		_, commands, decodeError := DecodeEntry(entry)
-		if outcome, err := machine.Apply([]*raftpb.Entry{entry}, true); err == nil {
+		if outcome, err := machine.Apply([]raft.Entry{entry}, true); err == nil {
 			require.NoError(t, decodeError)
 			require.Len(t, outcome.Results[0], len(commands))
 		}

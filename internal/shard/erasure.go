@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // Field numbers in shard.proto.
@@ -20,7 +20,7 @@ const (
 // The entry's own timestamp does not qualify. A deposed leader logs a write that its successor may
 // have committed and purged long ago, though only after everything that both have committed.
 // A Prepare may be a delayed duplicate, but its write commits above the pending timestamp.
-func GetEntryWatermark(entry *raftpb.Entry, committedTimestamp hlc.Timestamp) hlc.Timestamp {
+func GetEntryWatermark(entry raft.Entry, committedTimestamp hlc.Timestamp) hlc.Timestamp {
 	_, body, _ := openEntry(entry) // Apply reports a malformed entry.
 	summary := body.getValueSummary()
 	watermark := summary.lowestPending

@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -25,11 +25,11 @@ func newSplittingShard(t *testing.T) *splittingShard {
 	return &splittingShard{node.machines[firstShardID], node, firstShardID}
 }
 
-func (shard *splittingShard) makeNextEntry(command *shardpb.Command) []*raftpb.Entry {
+func (shard *splittingShard) makeNextEntry(command *shardpb.Command) []raft.Entry {
 	var builder EntryBuilder
 	builder.AddCommand(command)
 	state := shard.GetState()
-	return []*raftpb.Entry{makeEntry(int(state.AppliedIndex-InitialIndex), builder.Finish(state.HighestTimestamp+1))}
+	return []raft.Entry{makeEntry(int(state.AppliedIndex-InitialIndex), builder.Finish(state.HighestTimestamp+1))}
 }
 
 func (shard *splittingShard) commitCommand(command *shardpb.Command) Outcome {

@@ -74,7 +74,7 @@ func (cluster *cluster) checkVoterReport(voter *replica.Replica, report *storepb
 	applied := state.Applied.Descriptor.Generation
 	logged := applied
 	if first := state.Applied.AppliedIndex + 1; first <= state.LastIndex {
-		entries, _ := voter.GetLogGroup().Entries(first, state.LastIndex+1, math.MaxUint64) // An error stops the node.
+		entries, _ := voter.GetLogGroup().GetEntries(first, state.LastIndex+1, math.MaxInt) // An error stops the node.
 		for _, entry := range entries {
 			if header, _ := shard.ReadEntryHeader(entry); header.ChangesDescriptor {
 				logged++

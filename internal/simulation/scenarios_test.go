@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
@@ -17,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -104,7 +104,7 @@ func TestOldDiskIsNotAdmittedByADelayedRecoveryVoteRequest(t *testing.T) {
 		requests := map[identity.NodeID][]byte{}
 		scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
 			if message, err := replica.DecodeMessage(payload); channel == transport.ChannelReplica && err == nil &&
-				message.Shard == firstShard && message.Raft.GetType() == raftpb.MsgVote {
+				message.Shard == firstShard && message.Raft.Type == raft.Vote {
 				requests[to] = payload
 			}
 			return true
@@ -222,7 +222,7 @@ func TestFollowersReplaceALeaderThatRemovesItself(t *testing.T) {
 		scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
 			message, err := replica.DecodeMessage(payload)
 			return channel != transport.ChannelReplica || err != nil || message.Shard != firstShard ||
-				to != leader.id && (from == outgoing.id || message.Raft.GetType() != raftpb.MsgPreVote)
+				to != leader.id && (from == outgoing.id || message.Raft.Type != raft.PreVote)
 		})
 		scenario.runFor(200 * time.Millisecond)
 		leader.kill(forever)

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -101,7 +101,7 @@ func TestRecoveryElectionIgnoresVotesForAnEarlierIncarnation(t *testing.T) {
 			requests[to] = append(requests[to], makeDelivery(from, to, payload))
 			return 0, len(requests[to]) == 1
 		}
-		if message.Raft.GetType() == raftpb.MsgVoteResp {
+		if message.Raft.Type == raft.VoteResponse {
 			candidate = to
 			return 100 * time.Millisecond, true
 		}
@@ -137,15 +137,15 @@ func TestOrdinaryElectionIgnoresVoteForAnEarlierIncarnation(t *testing.T) {
 	var voteArrivalTime time.Duration
 	reachableVoter := restoredVoter
 	cluster.filterReplicaMessages(func(from, to *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
-		switch message.Raft.GetType() {
-		case raftpb.MsgVote:
+		switch message.Raft.Type {
+		case raft.Vote:
 			if from == candidate && reachableVoter != nil {
 				minority := []*testNode{candidate, reachableVoter}
 				majority := slices.DeleteFunc(slices.Clone(cluster.nodes), func(node *testNode) bool { return slices.Contains(minority, node) })
 				cluster.connectGroups(minority, majority)
 				reachableVoter = nil
 			}
-		case raftpb.MsgVoteResp:
+		case raft.VoteResponse:
 			if from == restoredVoter && voteArrivalTime == 0 {
 				voteArrivalTime = cluster.world.GetMonotonicTime() + voteDelay
 				return voteDelay, true
@@ -190,7 +190,7 @@ func TestRecoveryElectionIgnoresVotesOfLaterIncarnations(t *testing.T) {
 			deliverRecoveryRequest = makeDelivery(from, to, payload)
 			return 0, false
 		}
-		if message.Raft.GetType() == raftpb.MsgVoteResp {
+		if message.Raft.Type == raft.VoteResponse {
 			candidate = to
 			return 400 * time.Millisecond, true
 		}
@@ -204,15 +204,15 @@ func TestRecoveryElectionIgnoresVotesOfLaterIncarnations(t *testing.T) {
 
 	deliverVoteRequest, areVotersConnected := map[*testNode]func(){}, false
 	cluster.filterReplicaMessages(func(from, to *testNode, message *replica.Message, payload []byte) (time.Duration, bool) {
-		messageType := message.Raft.GetType()
+		messageType := message.Raft.Type
 		switch {
 		case from != candidate && to != candidate:
 			return 0, areVotersConnected
-		case messageType == raftpb.MsgVote && from == candidate && deliverVoteRequest[to] == nil:
+		case messageType == raft.Vote && from == candidate && deliverVoteRequest[to] == nil:
 			deliverVoteRequest[to] = makeDelivery(from, to, payload)
 			return 0, false
 		}
-		return 0, messageType == raftpb.MsgVote && from == candidate || messageType == raftpb.MsgVoteResp ||
+		return 0, messageType == raft.Vote && from == candidate || messageType == raft.VoteResponse ||
 			message.Kind == replica.KindNomination && len(deliverVoteRequest) == 0
 	})
 	cluster.connectGroups(cluster.nodes)

@@ -18,7 +18,7 @@ func TestLazyFollowersGetMergedAppendsUntilANeighborIsLate(t *testing.T) {
 	neighbor, lazy := cluster.nodes[int(leader.id)%5], cluster.nodes[int(leader.id+1)%5]
 	appendCounts := map[identity.NodeID]int{}
 	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
-		if message, _ := replica.DecodeMessage(payload); channel == transport.ChannelReplica && len(message.Raft.GetEntries()) > 0 {
+		if message, _ := replica.DecodeMessage(payload); channel == transport.ChannelReplica && len(message.Raft.Entries) > 0 {
 			appendCounts[to]++
 		}
 		return true

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -157,19 +156,19 @@ func (store *Store) requestRepairs() {
 }
 
 func (store *Store) handleMessage(from identity.NodeID, payload []byte) {
-	message, err := replica.DecodeMessage(payload)
+	message, err := store.host.DecodeMessage(payload)
 	if err != nil || message.From.GetNode() != from {
 		store.options.Logger.Error("dropped an invalid replica message", "from", from, "error", err)
 		return
 	}
-	store.deliverMessage(&message)
+	store.deliverMessage(message)
 }
 
 func (store *Store) deliverMessage(message *replica.Message) {
 	local := store.shardsByID[message.Shard]
 	switch {
 	case local == nil:
-		if message.Raft.GetType() == raftpb.MsgPreVote {
+		if message.Raft.Type == raft.PreVote {
 			if len(store.earlyVotes) >= maxEarlyVoteCount {
 				clear(store.earlyVotes)
 			}

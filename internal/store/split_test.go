@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -157,15 +157,13 @@ func TestReplacedSplitEntryIsNotCommitted(t *testing.T) {
 	split := state.PendingSplits[0]
 	late.process.Post(func() {
 		target.Start(source.GetRejoin(), time.Minute)
-		target.HandleMessage(&replica.Message{Kind: replica.KindRaft, From: source.GetID(), Raft: &raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(uint64(source.GetID())), Term: new(split.Term + 1), Index: new(split.Index - 1), LogTerm: new(split.Term),
-			Entries: []*raftpb.Entry{{Index: new(split.Index), Term: new(split.Term + 1)}},
+		target.HandleMessage(&replica.Message{Kind: replica.KindRaft, From: source.GetID(), Raft: raft.Message{
+			Type: raft.Append, From: source.GetID(), Term: split.Term + 1, Index: split.Index - 1, LogTerm: split.Term,
+			Entries: []raft.Entry{{Index: split.Index, Term: split.Term + 1}},
 		}})
-		require.True(t, target.CommitPendingSplit(state))
+		require.False(t, target.CommitPendingSplit(state))
 	})
 	cluster.world.RunFor(200 * time.Millisecond)
-	term, err := target.GetLogGroup().Term(split.Index)
-	require.NoError(t, err)
-	require.Equal(t, split.Term+1, term)
+	require.Equal(t, split.Term+1, target.GetLogTerm(split.Index))
 	require.Less(t, target.GetCommitIndex(), split.Index)
 }

@@ -18,7 +18,7 @@ func TestVoterReplacesAFailedLeaderThatItsDescriptorLacks(t *testing.T) {
 	outdated, replaced := followers[0], followers[1]
 	cluster.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
 		message, _ := replica.DecodeMessage(payload)
-		return to != outdated.id || channel == transport.ChannelLiveness || channel == transport.ChannelReplica && len(message.Raft.GetEntries()) == 0
+		return to != outdated.id || channel == transport.ChannelLiveness || channel == transport.ChannelReplica && len(message.Raft.Entries) == 0
 	})
 	info, _ := leader.findReplica(testShardID)
 	cluster.runOperation(leader, func(done func(*pb.Error)) {

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
+)
+
+// sendMessage addresses message, adds the sender's status flags and sends it.
+func (replica *Replica) sendMessage(to identity.ReplicaID, message *Message) {
+	message.Shard, message.From, message.To = replica.shardID, replica.id, to
+	message.flags |= replica.getStatusFlags()
+	replica.host.SendMessage(message)
+}
+
+func (replica *Replica) getStatusFlags() (flags messageFlags) {
+	if replica.rejoin.IsCurrent() {
+		flags |= flagVerified
+	}
+	if replica.rejoin.IsIntact() {
+		flags |= flagIntact
+	} else if replica.hasLostData() {
+		flags |= flagDataLoss
+	}
+	if replica.leadership != nil {
+		flags |= flagLeader
+	}
+	if replica.host.isDiskFull {
+		flags |= flagDiskFull
+	}
+	if replica.isLagging() {
+		flags |= flagLagging
+	}
+	return flags
+}
+
+// broadcastMessage sends message to the shard's other replicas.
+func (replica *Replica) broadcastMessage(message Message) {
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if peer.GetReplicaID() != replica.id {
+			replica.sendMessage(peer.GetReplicaID(), &message)
+		}
+	}
+}
+
+// HandleMessage processes a message that is addressed to this replica.
+func (replica *Replica) HandleMessage(message *Message) {
+	replica.host.RaiseFloor(message.Floor)
+	if message.Kind == KindRemoved {
+		replica.host.Listener.OnRemoved(replica)
+		return
+	}
+	if replica.hasLeft(message.From) {
+		// A corrupt replica sends only KindMissing, and keeps its tables until it learns of its removal.
+		if message.Kind != KindErased {
+			replica.sendMessage(message.From, &Message{Kind: KindRemoved})
+		}
+		return
+	}
+	switch message.Kind {
+	case KindRaft:
+		replica.handleRaftMessage(message)
+	case KindConfirmReply:
+		replica.handleConfirmReply(message)
+	case KindConfirm:
+		replica.handleConfirm(message)
+	case KindTimestampRequest:
+		replica.handleTimestampRequest(message)
+	case KindLeaderQuery:
+		replica.handleLeaderQuery(message)
+	case KindNotLeader:
+		replica.handleNotLeader(message)
+	case KindProbe:
+		replica.handleProbe(message)
+	case KindProbeReply:
+		replica.handleProbeReply(message)
+	case KindAdmission:
+		replica.handleAdmission(message)
+	case KindTermRequest:
+		replica.handleTermRequest(message)
+	case KindNomination:
+		replica.handleNomination(message)
+	case KindApplied:
+		replica.handleApplied(message)
+	case KindErased:
+		replica.handleErased(message)
+	case KindCheckpointRequest:
+		replica.RequestCheckpoint()
+	case KindMissing:
+		replica.handleMissing(message)
+	}
+}
+
+func (replica *Replica) handleRaftMessage(message *Message) {
+	switch messageType := message.Raft.Type; {
+	case messageType == raft.Vote:
+		replica.handleVoteRequest(message)
+		return
+	case messageType == raft.VoteResponse && !message.Raft.IsRejected:
+		replica.handleVote(message)
+		return
+	case !replica.acceptsRaftMessage(message):
+		return
+	}
+	switch message.Raft.Type {
+	case raft.AppendResponse, raft.HeartbeatResponse:
+		replica.recordFollowerResponse(message)
+	case raft.Append, raft.Heartbeat:
+		replica.isLazy = message.hasFlag(flagLazy)
+		if !replica.observeLeaderMessage(message) {
+			return
+		}
+	case raft.PreVote:
+		replica.observeCandidate(message)
+	case raft.PreVoteResponse:
+		if replica.election.hasYielded && !message.Raft.IsRejected {
+			return
+		}
+	case raft.TimeoutNow:
+		if !replica.acceptTransfer(message) {
+			return
+		}
+	}
+	replica.stepRaft(&message.Raft)
+}
