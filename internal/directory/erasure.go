@@ -33,15 +33,16 @@ func (tracker *erasureTracker) observe(marks watermark.Map) {
 	tracker.lowest = watermark.ComputeMin(tracker.lowest, marks)
 }
 
-func (tracker *erasureTracker) learnEpoch(epoch uint64, current watermark.Map) {
+func (tracker *erasureTracker) learnEpoch(serviceID, epoch uint64, current watermark.Map) {
 	switch {
-	case tracker.report == nil:
+	case serviceID > tracker.report.GetServiceId():
 		// An earlier process may have acknowledged epoch, and the next one may have begun while this
-		// response was in flight. The interval therefore extends back to the start of this process.
-		tracker.report = &directorypb.ErasureReport{Epoch: epoch}
-	case epoch > tracker.report.Epoch:
+		// response was in flight. The interval therefore extends back to the start of this process,
+		// or to the last epoch of the previous service.
+		tracker.report = &directorypb.ErasureReport{ServiceId: serviceID, Epoch: epoch}
+	case serviceID == tracker.report.ServiceId && epoch > tracker.report.Epoch:
 		tracker.report = &directorypb.ErasureReport{
-			Epoch: epoch, PreviousEpoch: tracker.report.Epoch, Lowest: directorypb.NewWatermarks(tracker.lowest),
+			ServiceId: serviceID, Epoch: epoch, PreviousEpoch: tracker.report.Epoch, Lowest: directorypb.NewWatermarks(tracker.lowest),
 		}
 		tracker.lowest = current
 	}

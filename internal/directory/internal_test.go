@@ -53,7 +53,7 @@ func TestEpochsNeverMissMovingData(t *testing.T) {
 			case action >= 14:
 				holder = node
 			case responses[node] != 0:
-				trackers[node].learnEpoch(responses[node], getWatermark(node))
+				trackers[node].learnEpoch(1, responses[node], getWatermark(node))
 				responses[node] = 0
 			default:
 				reports[node], responses[node] = trackers[node].report, epoch

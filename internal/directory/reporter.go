@@ -224,7 +224,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	}
 	lowest, current := reporter.options.Store.TakeWatermarks()
 	reporter.erasure.observe(lowest)
-	reporter.erasure.learnEpoch(feed.ErasureEpoch, current)
+	reporter.erasure.learnEpoch(feed.ServiceId, feed.ErasureEpoch, current)
 	if len(feed.Records) > 0 {
 		reporter.applyClusterState()
 	}

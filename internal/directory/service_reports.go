@@ -65,6 +65,9 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
+	if report.Erasure.GetServiceId() != service.id {
+		state.erasure = nil
+	}
 	state.recordSequence = report.RecordSequence
 	service.checkAddress(id, report.Address)
 	if node.Address != report.Address || node.Zone != report.Zone || node.MaxVersion != report.MaxVersion ||

@@ -56,7 +56,9 @@ func (directory *Directory) UpdateSetting(name string, update func(old []byte) (
 			old := directory.catalog.records.get(getSettingKey(name))
 			value, failure := update(old.GetSetting().GetValue())
 			if failure != nil {
-				done(failure)
+				if failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || !call.scheduleRetry(failure, attempt) {
+					done(failure)
+				}
 				return
 			}
 			request := &directorypb.SetSettingRequest{Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: old.GetSequence()}

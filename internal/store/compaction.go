@@ -160,7 +160,7 @@ func (store *Store) runCompaction(local *localShard, compaction *lsm.Compaction)
 			return
 		case errors.Is(err, table.ErrUnreadable):
 			store.ReportStorageError(compacted.GetMachine(), err)
-			store.options.Loop.Schedule(scrubRetryDelay, func() { local.isCompacting = false })
+			store.options.Loop.Schedule(min(scrubRetryDelay, store.getErasureSlack()), func() { local.isCompacting = false })
 			return
 		case err != nil:
 			store.handleStorageError(compacted, err)

@@ -1159,6 +1159,8 @@ type ErasureReport struct {
 	// The epoch that it learned before, and its lowest watermarks between the two.
 	PreviousEpoch uint64      `protobuf:"fixed64,2,opt,name=previous_epoch,json=previousEpoch,proto3" json:"previous_epoch,omitempty"`
 	Lowest        *Watermarks `protobuf:"bytes,3,opt,name=lowest,proto3" json:"lowest,omitempty"`
+	// The service that numbered both epochs. Those of two services may be equal.
+	ServiceId     uint64 `protobuf:"fixed64,4,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1214,13 @@ func (x *ErasureReport) GetLowest() *Watermarks {
 		return x.Lowest
 	}
 	return nil
+}
+
+func (x *ErasureReport) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
 }
 
 // Report is what each node sends periodically. An idle shard adds nothing to it.
@@ -2425,11 +2434,13 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"LeaderHint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x87\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xa6\x01\n" +
 	"\rErasureReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12%\n" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
-	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\"\x99\x05\n" +
+	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\x99\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
