@@ -1,8 +1,8 @@
 # Review of deletion semantics
 
 A model-labelled review, by a model that had not written the code. It covered cutoffs, cross-shard ordering, request IDs, named
-purges, erasure reports, holds, size limits and destructive defaults. Every finding came from reading the code against a promise;
-random seeds found none.
+purges, erasure reports, holds, size limits and destructive defaults. Every wrong result came from reading the code against a
+promise; random seeds found only the two stalls below.
 
 ## Findings
 
@@ -20,12 +20,19 @@ Each test failed before its fix, except the last, which tests a new method.
 
 An ID that is reused on another home shard is otherwise harmless: both writes are stored, and each retry gets its own result.
 
+Three of 50,000 seeds never reported an erasure:
+
+- A service numbered its epochs from its own ID, a timestamp. While the directory is ahead of the clocks that rises by 1 ns for each
+  command, so nodes had already passed the new service's epoch and ignored it. A report now names its service.
+- After one failed read, a compaction waited a minute whatever the deadline. It now waits at most an eighth of the erasure window.
+
 ## Options and wrong guesses
 
 - Refusing other values and confirming a guess of them are the same ability, so no shorter or keyed hash helps. A comparison with
   the stored versions has that ability exactly as long as the versions exist. Afterwards no read can tell the two writes apart.
 - Answering every retry without a value hash with `REQUEST_EXPIRED` is simpler, but takes the first result from correct clients.
 - The first fix of name expiry used the earliest recent clock reference. A restart under the wrong clocks defeated it.
+- The lookup of an unbound ID first ignored `REQUEST_EXPIRED`. That became wrong once expiry was recorded per client.
 
 ## What held
 
@@ -35,7 +42,8 @@ An ID that is reused on another home shard is otherwise harmless: both writes ar
 - About 55 empty, malformed or overflowing arguments of the commands. Only a repeated `--written-before`, whose last value
   counts, and purges that ran beside an ignored environment variable removed rows.
 - 600 seeds each of four further distributions: clock steps with splits, with old disks, and with elections; and lost responses
-  of wide batches with a 100 ms history and equal timestamps.
+  of wide batches with a 100 ms history and equal timestamps. The first three, with frozen clocks added, also passed
+  on the clock-free cutoff, and reading it found nothing.
 
 ## Changed fault tests
 

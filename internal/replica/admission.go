@@ -77,7 +77,8 @@ func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteReq
 	if id.ClientID = request.Id.GetUnboundClientId(); !isFound && id.ClientID != 0 {
 		result, isFound = replica.machine.FindResult(replica.state, id, getFingerprint)
 		code := result.Error.GetCode()
-		if !isFound || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED {
+		isSequenceAnswered := code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED && !replica.machine.IsRequestExpired(id)
+		if !isFound || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || isSequenceAnswered {
 			return false // That client may be another user's.
 		}
 		answered = proto.CloneOf(request)

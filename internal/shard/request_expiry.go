@@ -63,6 +63,13 @@ func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
 	table.expired = retained
 }
 
+// IsRequestExpired reports whether the shard may have evicted the result of id because of its age.
+func (machine *Machine) IsRequestExpired(id tombstone.RequestID) bool {
+	machine.results.mutex.Lock()
+	defer machine.results.mutex.Unlock()
+	return machine.results.isExpired(id)
+}
+
 // GetRequestThreshold returns the timestamp below which the shard refuses every request ID.
 func (machine *Machine) GetRequestThreshold() hlc.Timestamp {
 	machine.results.mutex.Lock()

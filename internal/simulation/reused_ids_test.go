@@ -124,3 +124,20 @@ func TestRetryFindsTheResultOfItsUnboundID(t *testing.T) {
 		}
 	})
 }
+
+func TestRetryIsRefusedAfterItsUnboundResultWasEvicted(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		write := scenario.makeBatch("")
+		require.Nil(scenario.t, scenario.serveWrite(gateway, write).Error)
+		scenario.runFor(time.Second)
+		for _, machine := range scenario.machines {
+			machine.setClockOffset(24 * time.Hour)
+		}
+		scenario.powerOffAll()
+		scenario.runFor(3 * time.Second)
+		scenario.correctClocks()
+		scenario.runFor(time.Second)
+		write.Id.UnboundClientId, write.Id.ClientId = write.Id.ClientId, write.Id.ClientId+1
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, scenario.serveWrite(gateway, write).Error.GetCode())
+	})
+}
