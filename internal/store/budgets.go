@@ -2,6 +2,9 @@ package store
 
 import "time"
 
+// DefaultSnapshotBytesPerSecond is the default of Budgets.SnapshotBytesPerSecond.
+const DefaultSnapshotBytesPerSecond = 64 << 20
+
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
@@ -15,7 +18,7 @@ type Budgets struct {
 	SegmentBytes int64
 	// CompactionCount is how many compactions may run at once.
 	CompactionCount int
-	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
+	// SnapshotBytesPerSecond bounds the compressed snapshots that the node sends.
 	SnapshotBytesPerSecond int64
 	// ScrubPeriod is the time in which the node verifies the checksums of all its tables.
 	ScrubPeriod time.Duration
@@ -35,7 +38,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		LogBytes:               writeBufferBytes * 3 / 2,
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		CompactionCount:        2,
-		SnapshotBytesPerSecond: 64 << 20,
+		SnapshotBytesPerSecond: DefaultSnapshotBytesPerSecond,
 		ScrubPeriod:            7 * 24 * time.Hour,
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/minio/minlz"
+
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -27,6 +29,8 @@ type incomingSnapshot struct {
 	writer                             *lsm.SnapshotWriter
 	// timeout is nil while a task uses the writer.
 	timeout env.Timer
+	// earlyChunks holds, by sequence, the handlers of chunks that arrived before their turn.
+	earlyChunks map[uint64]func()
 }
 
 func makeRefusal(format string, arguments ...any) *storepb.SnapshotReply {
@@ -44,8 +48,11 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 			respond(reply)
 			return
 		}
-	} else if snapshot == nil || snapshot.transferID != chunk.TransferId || snapshot.timeout == nil {
+	} else if snapshot == nil || snapshot.transferID != chunk.TransferId || chunk.Sequence > snapshot.nextSequence+snapshotWindow {
 		respond(makeRefusal("transfer %d is not in progress", chunk.TransferId))
+		return
+	} else if snapshot.timeout == nil || chunk.Sequence > snapshot.nextSequence {
+		snapshot.earlyChunks[chunk.Sequence] = func() { store.handleSnapshotChunk(from, chunk, respond) }
 		return
 	} else {
 		snapshot.timeout.Cancel()
@@ -57,7 +64,11 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 		if snapshot.writer.SetMetadata(snapshot.metadata); len(chunk.Data) == 0 {
 			return nil
 		}
-		return snapshot.writer.WriteChunk(chunk.Data)
+		data, err := minlz.Decode(nil, chunk.Data)
+		if err != nil {
+			return err
+		}
+		return snapshot.writer.WriteChunk(data)
 	}, func(err error) {
 		switch {
 		case err != nil:
@@ -71,6 +82,10 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 		default:
 			snapshot.timeout = store.options.Loop.Schedule(snapshotChunkTimeout, func() { store.abortSnapshot(snapshot) })
 			respond(&storepb.SnapshotReply{})
+			if handleNext := snapshot.earlyChunks[snapshot.nextSequence]; handleNext != nil {
+				delete(snapshot.earlyChunks, snapshot.nextSequence)
+				handleNext()
+			}
 		}
 	})
 }
@@ -96,7 +111,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 		return nil, makeRefusal("the snapshot has no replica of shard %d on node %d", id, store.options.NodeID)
 	}
 	snapshot := &incomingSnapshot{
-		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from),
+		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from), earlyChunks: map[uint64]func(){},
 		state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough), unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
 		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()},
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/minio/minlz"
+
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -17,7 +19,9 @@ import (
 const (
 	maxRunningSnapshotCount = 8
 	snapshotChunkBytes      = 256 << 10
-	snapshotChunkTimeout    = 10 * time.Second
+	// snapshotWindow is the number of unanswered chunks, with which reading, sending and writing overlap.
+	snapshotWindow       = 4
+	snapshotChunkTimeout = 10 * time.Second
 	// snapshotRetryDelay separates the attempts for one follower.
 	snapshotRetryDelay = 200 * time.Millisecond
 	// snapshotCatchUpTime is how long the log is kept for a follower that has installed a snapshot.
@@ -40,8 +44,12 @@ type outgoingSnapshot struct {
 	isStarted      bool
 	reader         *lsm.SnapshotReader
 	unsentMetadata []byte
-	// chunk is the next one to send, without its data.
+	// chunk is the next one to send, without its data. It is nil after the last.
 	chunk *storepb.SnapshotChunk
+	// unansweredCount includes the chunk that is being read.
+	unansweredCount int
+	// isAccepted is set by the first reply. While isReading is set, a task uses the reader.
+	isAccepted, isReading, isFinished bool
 }
 
 func (store *Store) queueSnapshot(leader *replica.Replica, follower identity.ReplicaID) {
@@ -104,31 +112,59 @@ func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err e
 	length := min(len(transfer.unsentMetadata), snapshotChunkBytes)
 	chunk.Metadata, transfer.unsentMetadata = transfer.unsentMetadata[:length], transfer.unsentMetadata[length:]
 	if len(transfer.unsentMetadata) == 0 {
-		chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes)
+		if chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes); err == nil {
+			chunk.Data, err = minlz.Encode(nil, chunk.Data, minlz.LevelFastest)
+		}
 	}
 	return err
 }
 
+// closeReader releases the checkpoint of a finished transfer, unless a task still reads it.
+func (transfer *outgoingSnapshot) closeReader() {
+	if !transfer.isReading {
+		transfer.reader.Close()
+		transfer.reader = nil
+	}
+}
+
+// readSnapshotChunk reads and sends the next chunk, if the window has room for it.
 func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 	chunk := transfer.chunk
+	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || chunk.Sequence > 0 && !transfer.isAccepted {
+		return
+	}
+	transfer.isReading, transfer.chunk = true, nil
+	transfer.unansweredCount++
 	store.runTask(env.TaskFlush, func() error { return transfer.fillChunk(chunk) }, func(err error) {
-		if err != nil {
+		transfer.isReading = false
+		switch {
+		case transfer.isFinished:
+			transfer.closeReader()
+		case err != nil:
 			store.finishSnapshot(transfer, err)
 			store.handleStorageError(transfer.leader, err)
-			return
+		default:
+			outgoing, now := &store.outgoing, store.options.Loop.GetMonotonicTime()
+			sendTime := max(outgoing.nextSendTime, now)
+			outgoing.nextSendTime = sendTime + time.Duration(int64(chunk.SizeVT())*int64(time.Second)/store.options.Budgets.SnapshotBytesPerSecond)
+			store.options.Loop.Schedule(sendTime-now, func() { store.sendSnapshotChunk(transfer, chunk) })
+			if !chunk.IsLast {
+				transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
+				store.readSnapshotChunk(transfer)
+			}
 		}
-		outgoing, now := &store.outgoing, store.options.Loop.GetMonotonicTime()
-		sendTime := max(outgoing.nextSendTime, now)
-		outgoing.nextSendTime = sendTime + time.Duration(int64(len(chunk.Data))*int64(time.Second)/store.options.Budgets.SnapshotBytesPerSecond)
-		store.options.Loop.Schedule(sendTime-now, func() { store.sendSnapshotChunk(transfer, chunk) })
 	})
 }
 
 func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk) {
-	transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
+	if transfer.isFinished {
+		return
+	}
 	store.stats.SentSnapshotBytes += uint64(len(chunk.Data))
-	snapshotMethod.Call(store.options.Endpoint, transfer.follower.GetNode(), chunk, snapshotChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
+	node := transfer.follower.GetNode()
+	snapshotMethod.Call(store.options.Endpoint, node, chunk, snapshotChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
 		switch {
+		case transfer.isFinished:
 		case err != nil:
 			store.finishSnapshot(transfer, err)
 		case reply.IsComplete:
@@ -140,6 +176,8 @@ func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb
 		case transfer.leader.IsClosed():
 			store.finishSnapshot(transfer, errors.New("the sending replica was closed"))
 		default:
+			transfer.isAccepted = true
+			transfer.unansweredCount--
 			store.readSnapshotChunk(transfer)
 		}
 	})
@@ -149,8 +187,8 @@ func (store *Store) finishSnapshot(transfer *outgoingSnapshot, err error) {
 	if err != nil {
 		store.options.Logger.Debug("snapshot failed", "shard", transfer.leader.GetShardID(), "node", transfer.follower.GetNode(), "error", err)
 	}
-	transfer.reader.Close()
-	transfer.reader = nil
+	transfer.isFinished = true
+	transfer.closeReader()
 	if local := store.shardsByID[transfer.leader.GetShardID()]; local != nil && err == nil {
 		local.catchUpDeadline = store.options.Loop.GetMonotonicTime() + snapshotCatchUpTime
 	}
