@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/server"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
 func init() { registerCommand(groupRun, newStartCommand) }
@@ -34,6 +35,8 @@ func newSettingsFlags(config *server.Config, logLevel *slog.Level) *pflag.FlagSe
 		"elect leaders without the missing nodes after this wait; one old disk can then lose writes (default: never)")
 	addDuration(&config.CycleInterval, "cycle-interval", 2*time.Millisecond, "under load, batch work for up to this long to save CPU; 0 gives the lowest latency")
 	addDuration(&config.Tuning.RepairDelay, "repair-delay", directory.DefaultRepairDelay, "rebuild an unreachable node's replicas elsewhere after this time")
+	config.SnapshotBytesPerSecond = store.DefaultSnapshotBytesPerSecond
+	flags.Var((*sizeFlag)(&config.SnapshotBytesPerSecond), "snapshot-rate", "the most that this node sends per second to rebuild or move replicas")
 	config.SplitBytes = directory.DefaultSplitBytes
 	flags.Var((*sizeFlag)(&config.SplitBytes), "split-size", "split a shard above this size")
 	flags.BoolVar(&config.Tuning.DisableBalancing, "disable-balancing", false, "do not split, move or transfer shards only to balance load")

@@ -44,6 +44,8 @@ type Config struct {
 	// MemoryBytes is divided into the store's budgets, unless Budgets is set.
 	MemoryBytes int64
 	Budgets     *store.Budgets
+	// SnapshotBytesPerSecond replaces that budget, unless it is zero.
+	SnapshotBytesPerSecond int64
 	// History, ErasureDeadline and RecoveryTimeout are described in store.Options.
 	History, ErasureDeadline, RecoveryTimeout time.Duration
 	Tuning                                    directory.Tuning
@@ -137,6 +139,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 	if config.Budgets != nil {
 		options.Budgets = *config.Budgets
 	}
+	options.Budgets.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, options.Budgets.SnapshotBytesPerSecond)
 	if config.Founding != nil {
 		options.InitialShards = config.Founding.GetDescriptors()
 	}

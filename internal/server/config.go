@@ -17,7 +17,9 @@ import (
 // The lowest accepted values of settings.
 const (
 	minMemoryBytes = 64 << 20
-	minSplitBytes  = 64 << 10
+	// Below minSnapshotBytesPerSecond, the receivers of concurrent snapshots would time out.
+	minSnapshotBytesPerSecond = 2 << 20
+	minSplitBytes             = 64 << 10
 )
 
 // A shorter cycle interval costs more than none. The longest fits several times into a probe of the loop.
@@ -39,7 +41,9 @@ type Config struct {
 	CycleInterval time.Duration
 	// SplitBytes replaces that field of Tuning.
 	SplitBytes int64
-	Tuning     directory.Tuning
+	// SnapshotBytesPerSecond bounds the snapshots that the node sends.
+	SnapshotBytesPerSecond int64
+	Tuning                 directory.Tuning
 
 	// Credentials is nil for plaintext, which needs a loopback address or IsInsecure.
 	Credentials *security.NodeCredentials
@@ -90,6 +94,8 @@ func (config *Config) ValidateSettings() error {
 		return fmt.Errorf("--cycle-interval is %s, expected 0, or %s to %s", config.CycleInterval, minCycleInterval, maxCycleInterval)
 	case config.Tuning.RepairDelay <= 0:
 		return fmt.Errorf("--repair-delay is %s, expected a positive duration", config.Tuning.RepairDelay)
+	case config.SnapshotBytesPerSecond < minSnapshotBytesPerSecond:
+		return fmt.Errorf("--snapshot-rate is %d bytes, below the minimum of %d MiB", config.SnapshotBytesPerSecond, minSnapshotBytesPerSecond>>20)
 	case config.SplitBytes < minSplitBytes:
 		return fmt.Errorf("--split-size is %d bytes, below the minimum of %d KiB", config.SplitBytes, minSplitBytes>>10)
 	}

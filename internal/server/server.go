@@ -276,6 +276,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}
 	}
+	nodeConfig.SnapshotBytesPerSecond = config.SnapshotBytesPerSecond
 	nodeConfig.Tuning.SplitBytes = uint64(config.SplitBytes)
 	if nodeConfig.Witness, err = openWitness(ctx, raftlog.GetWitnessPath(stored.ClusterID, stored.NodeID), server.logger); err != nil {
 		return err
