@@ -19,8 +19,12 @@ Four things are needed:
 4. After all nodes have confirmed, every shard is read through its leader until its earlier cross-shard writes are decided. A write
    that was answered "unknown" can otherwise still commit under the next leader.
 
-The price: with a dead node, a removal cannot succeed until that node returns, is decommissioned or is declared destroyed. A dead
+The price: with a dead node, a removal cannot succeed until that node returns or is declared destroyed. A dead
 node cannot be told from a paused one. The change applies on every other node meanwhile.
+
+A wrong guess: a decommissioned node could be skipped, because the nodes that it forwards to check the user again. They do not for
+cutoffs or claims of purge names, and a random seed found a cutoff served to a revoked user. Such a node now refuses users, and is
+skipped only once it has reported that it knows of its removal.
 
 ## Routes
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/security"
@@ -65,8 +64,8 @@ func (gate *Gate) AnnounceRoles(done func()) {
 // WaitForRoles succeeds once no request that the current roles forbid can still read or commit anything.
 //
 // Each node first answers the requests that it admitted earlier. Some answers say that the outcome
-// is unknown, so each shard then decides what is in its log. A decommissioned node need not answer,
-// because it has no rows, and the nodes that it forwards to check the user again.
+// is unknown, so each shard then decides what is in its log. A decommissioned node need not answer
+// once it is erased: it then knows of its removal, and serves no user.
 func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 	gate.syncRoles(func(failure *pb.Error) {
 		if failure != nil {
@@ -95,7 +94,7 @@ func (gate *Gate) callEveryNode(timeout time.Duration, done func(laggingNodes []
 		}
 	}
 	for _, node := range gate.options.Directory.ListNodes() {
-		if directory.IsRemoved(node) {
+		if node.IsErased || node.State == pb.NodeState_NODE_STATE_DESTROYED {
 			continue
 		}
 		remainingCount++

@@ -86,11 +86,17 @@ func (gate *Gate) confirmRoles() {
 }
 
 func (gate *Gate) syncRoles(done func(*pb.Error)) {
-	gate.options.Directory.SyncSetting(security.RolesSetting, func(failure *pb.Error) {
-		if failure == nil {
-			gate.isConfirmed.Store(true)
+	gate.options.Directory.ConfirmNodeRecord(func(failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+			return
 		}
-		done(failure)
+		gate.options.Directory.SyncSetting(security.RolesSetting, func(failure *pb.Error) {
+			if failure == nil {
+				gate.isConfirmed.Store(true)
+			}
+			done(failure)
+		})
 	})
 }
 
@@ -102,6 +108,10 @@ func (gate *Gate) GetPolicy(user string) (*security.Policy, *pb.Error) {
 	if !gate.IsConfirmed() && !security.IsReserved(user) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d has not read the roles from the directory since it started, and serves only the user admin", gate.options.Endpoint.GetNodeID())
+	}
+	if gate.options.Directory.IsNodeRemoved() && !security.IsReserved(user) { // Revocations do not wait for it.
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"node %d was removed from the cluster, and serves only the user admin", gate.options.Endpoint.GetNodeID())
 	}
 	return gate.current.Load().policy, nil
 }

@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -19,13 +21,37 @@ import (
 type admissionState struct {
 	confirmed *directorypb.NodeRecord
 	isReading bool
+	isRemoved atomic.Bool
+}
+
+// IsNodeRemoved reports whether this node knows that it was removed from the cluster. It may run on any goroutine.
+func (directory *Directory) IsNodeRemoved() bool { return directory.admission.isRemoved.Load() }
+
+func (directory *Directory) observeOwnRecord(record *directorypb.NodeRecord) {
+	if IsRemoved(record) {
+		directory.admission.isRemoved.Store(true)
+	}
+}
+
+// ConfirmNodeRecord succeeds once IsNodeRemoved reflects any removal from before the process started.
+func (directory *Directory) ConfirmNodeRecord(done func(*pb.Error)) {
+	if directory.admission.confirmed != nil {
+		done(nil)
+		return
+	}
+	request := &directorypb.ServiceRequest{ReadNodeId: uint32(directory.options.NodeID)}
+	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
+		directory.admission.confirmed = cmp.Or(response.Node, directory.admission.confirmed)
+		directory.observeOwnRecord(response.Node)
+		done(response.Error)
+	})
 }
 
 // checkNewReplica reports why the node must not create a replica of shardID with the given role.
 func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.ReplicaRole) error {
 	node, admission := directory.options.NodeID, &directory.admission
 	switch isLearner := role == pb.ReplicaRole_REPLICA_ROLE_LEARNER; {
-	case IsRemoved(directory.GetNode(node)) || IsRemoved(admission.confirmed):
+	case directory.IsNodeRemoved():
 		return fmt.Errorf("node %d was removed from the cluster", node)
 	case !isLearner && shardID == identity.DirectoryShardID: // It holds no user rows, and the read below can need its vote.
 		return nil
@@ -35,9 +61,7 @@ func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.Re
 		return nil
 	case !admission.isReading:
 		admission.isReading = true
-		directory.callService(&directorypb.ServiceRequest{ReadNodeId: uint32(node)}, callTimeout, func(response *directorypb.ServiceResponse) {
-			*admission = admissionState{confirmed: response.Node}
-		})
+		directory.ConfirmNodeRecord(func(*pb.Error) { admission.isReading = false })
 	}
 	return errors.New("the node first confirms its state with the directory")
 }

@@ -295,6 +295,7 @@ func (directory *Directory) applyClusterState() {
 		return
 	}
 	directory.logNodeState()
+	directory.observeOwnRecord(directory.GetNode(directory.options.NodeID))
 	directory.options.Store.SetClusterVersion(min(directory.GetClusterVersion(), shard.MaxClusterVersion))
 	directory.options.Store.SetReportedErasedThrough(directory.catalog.getCluster().GetWatermarkMap().Base)
 	directory.options.Liveness.SetDraining(directory.isDraining || !IsActive(directory.GetNode(directory.options.NodeID)))
