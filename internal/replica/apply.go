@@ -214,7 +214,6 @@ func (replica *Replica) finishApply(job *applyJob) {
 		host.Listener.OnRemoved(replica)
 		return
 	}
-	replica.resumeTransfer()
 	// A shard has no erasure watermark until it has published a GC threshold.
 	if replica.checkpoint.published.GCThreshold == 0 && replica.state.GCThreshold != 0 {
 		replica.RequestCheckpoint()

@@ -46,7 +46,7 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 		parts = append(parts, message.Payload)
 	} else {
 		header = appendNumbers(header, uint64(raftMessage.Type), raftMessage.Term, raftMessage.CommitIndex, raftMessage.Index,
-			raftMessage.LogTerm, raftMessage.HintIndex, uint64(len(raftMessage.Entries)))
+			raftMessage.LogTerm, raftMessage.HintIndex, uint64(message.rank), uint64(len(raftMessage.Entries)))
 		for _, entry := range raftMessage.Entries {
 			header = appendNumbers(header, entry.Term, uint64(len(entry.Data)))
 			parts = append(parts, entry.Data)
@@ -150,7 +150,7 @@ func (decoder *decoder) readRaftMessage() {
 		decoder.err = fmt.Errorf("replica message has unknown Raft type %d", message.Type)
 	}
 	message.Term, message.CommitIndex, message.Index = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
-	message.LogTerm, message.HintIndex = decoder.readNumber(), decoder.readNumber()
+	message.LogTerm, message.HintIndex, envelope.rank = decoder.readNumber(), decoder.readNumber(), int(uint8(decoder.readNumber()))
 	clear(decoder.entries)
 	entries, lengths := decoder.entries[:0], decoder.dataLengths[:0]
 	for count := decoder.readNumber(); uint64(len(entries)) < count && decoder.err == nil; {

@@ -110,13 +110,9 @@ func (replica *Replica) handleRaftMessage(message *Message) {
 			return
 		}
 	case raft.PreVote:
-		replica.observeCandidate(message)
-	case raft.PreVoteResponse:
-		if replica.election.hasYielded && !message.Raft.IsRejected {
-			return
-		}
+		replica.observeCandidate(&message.Raft)
 	case raft.TimeoutNow:
-		if !replica.acceptTransfer(message) {
+		if !replica.acceptsTransfer() {
 			return
 		}
 	}

@@ -104,10 +104,10 @@ type Host struct {
 	encoder   encoder
 	decoder   decoder
 	latencies peerLatencies
-	// failoverCounts belongs to takeFailoverTurn, and lasts for one cycle.
-	failoverCounts map[[3]identity.NodeID]int
-	lazyLeaders    replicaQueue
-	backlog        backlogReader
+	// successorCounts has, for each peer, the number of led shards in which it is the first successor.
+	successorCounts map[identity.NodeID]int
+	lazyLeaders     replicaQueue
+	backlog         backlogReader
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -155,6 +155,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
+	host.successorCounts = make(map[identity.NodeID]int)
 	host.floor = recoverFloor(options.Log)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit = 8, 16

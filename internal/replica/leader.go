@@ -52,6 +52,8 @@ type leadership struct {
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
+	// firstSuccessor is counted in Host.successorCounts, unless it is zero.
+	firstSuccessor identity.NodeID
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
 	tickCommitIndex uint64
 	commitTime      time.Duration
@@ -62,6 +64,8 @@ type leadership struct {
 // follower is what a leader knows about another replica.
 type follower struct {
 	*raft.Progress
+	// rank is its index in the order of succession.
+	rank        int
 	commitIndex uint64
 	isVerified  bool
 	isDiskFull  bool
@@ -107,7 +111,8 @@ func (replica *Replica) stopLeading() {
 	if leadership == nil {
 		return
 	}
-	replica.leadership = nil
+	replica.leadership, replica.election.rank = nil, unrankedRank
+	replica.releaseSuccessor(leadership)
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
 	if replica.raft.GetTerm() == leadership.term {
 		replica.broadcastMessage(Message{Kind: KindNotLeader, Term: leadership.term})
@@ -138,6 +143,7 @@ func (replica *Replica) updateFollowers() {
 	for _, follower := range followers {
 		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
 	}
+	replica.rankSuccessors()
 }
 
 func (replica *Replica) recordFollowerResponse(message *Message) {

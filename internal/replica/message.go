@@ -75,6 +75,8 @@ type Message struct {
 	From, To identity.ReplicaID
 	// The incarnations are set on the messages of package rejoin.
 	senderIncarnation, receiverIncarnation rejoin.Incarnation
+	// rank is the receiver's in the order of succession. A leader sets it on KindRaft.
+	rank int
 	// Floor is that of the sender's node.
 	Floor hlc.Timestamp
 

@@ -57,6 +57,9 @@ func (host raftHost) Send(raftMessage raft.Message) {
 			message.flags = flagLazy
 		}
 	}
+	if follower := replica.leadership.findFollower(raftMessage.To); follower != nil {
+		message.rank = follower.rank
+	}
 	replica.sendMessage(raftMessage.To, &message)
 }
 

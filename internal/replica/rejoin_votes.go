@@ -63,7 +63,7 @@ func (replica *Replica) handleVoteRequest(message *Message) {
 		return
 	}
 	if replica.rejoin.IsCurrent() {
-		replica.observeCandidate(message)
+		replica.observeCandidate(&message.Raft)
 	}
 	incarnations.Voter = uint64(replica.rejoin.answer.Voter) // The vote names the incarnation that it begins.
 	replica.stepRaft(&message.Raft)

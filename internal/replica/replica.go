@@ -102,6 +102,11 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 // leader before it campaigns.
 func (replica *Replica) Start(incarnation rejoin.Machine, campaignDelay time.Duration) {
 	replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
+	for _, peer := range replica.state.Descriptor.Replicas {
+		if replica.isPreferred(peer.GetReplicaID(), replica.id) {
+			replica.election.rank++
+		}
+	}
 	replica.watchPeers(nil, replica.state.Descriptor)
 	replica.startRejoin(incarnation)
 	replica.scheduleCampaign(campaignDelay)

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // TransferLeadership starts to hand the leadership to the replica on node, or to the best
@@ -75,25 +80,39 @@ func (replica *Replica) transferIfIneligible() {
 	}
 }
 
-// acceptTransfer reports whether Raft may step a TimeoutNow now. One that has no effect blocks
-// the leader's writes until the transfer times out. So a node that has just begun to drain accepts
-// it, and a replica holds it while Raft would refuse to campaign.
-func (replica *Replica) acceptTransfer(message *Message) bool {
-	if replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining != 0 {
-		return false
-	}
-	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.raft.GetCommitIndex() {
-		held := *message
-		replica.election.heldTransfer = &held
-		return false
-	}
-	return true
+// acceptsTransfer reports whether Raft may step a TimeoutNow. One that has no effect blocks the leader's
+// writes until the transfer times out, so a node that has just begun to drain accepts it.
+func (replica *Replica) acceptsTransfer() bool {
+	return replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining == 0
 }
 
-// resumeTransfer handles a held TimeoutNow again, as if the network had delayed it.
-func (replica *Replica) resumeTransfer() {
-	if held := replica.election.heldTransfer; held != nil {
-		replica.election.heldTransfer = nil
-		replica.handleRaftMessage(held)
+// rankSuccessors orders the followers for the election after a failure. The neighbors come first, because the others
+// may lack entries. The first is the one that is first in fewer of this node's shards, which spreads their load.
+func (replica *Replica) rankSuccessors() {
+	leadership, counts := replica.leadership, replica.host.successorCounts
+	replica.releaseSuccessor(leadership)
+	getClass := func(follower *follower) int {
+		switch {
+		case follower.Sets == raft.Learner:
+			return math.MaxInt
+		case !follower.isNeighbor:
+			return math.MaxInt - 1
+		}
+		return counts[follower.ID.GetNode()]
+	}
+	for rank, follower := range slices.SortedStableFunc(slices.Values(leadership.followers), func(left, right *follower) int {
+		return cmp.Compare(getClass(left), getClass(right))
+	}) {
+		if follower.rank = rank; rank == 0 && replica.shardID != identity.DirectoryShardID {
+			leadership.firstSuccessor = follower.ID.GetNode()
+			counts[leadership.firstSuccessor]++
+		}
+	}
+}
+
+func (replica *Replica) releaseSuccessor(leadership *leadership) {
+	if leadership.firstSuccessor != 0 {
+		replica.host.successorCounts[leadership.firstSuccessor]--
+		leadership.firstSuccessor = 0
 	}
 }

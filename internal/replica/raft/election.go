@@ -12,9 +12,10 @@ const (
 )
 
 // ForgetLeader lets a follower vote. While it has a leader, it ignores the requests of later terms unless they are forced.
+// A PreCandidate abandons its campaign.
 func (node *Node) ForgetLeader() {
-	if node.role == Follower {
-		node.leader = 0
+	if node.role == Follower || node.role == PreCandidate {
+		node.becomeFollower(node.state.Term, 0)
 	}
 }
 
@@ -30,16 +31,24 @@ func (node *Node) Campaign() {
 		return
 	}
 	node.changeRole(PreCandidate, node.state.Term)
-	for index := range node.members {
-		node.RequestPreVote(node.members[index].ID)
-	}
 	node.recordBallot(node.FindProgress(node.id), ballotGranted)
+	node.RepeatRequests()
 }
 
-// RequestPreVote sends a PreCandidate's request to voter, possibly again.
-func (node *Node) RequestPreVote(voter identity.ReplicaID) {
-	if member := node.FindProgress(voter); node.role == PreCandidate && voter != node.id && member != nil && member.Sets != Learner {
-		node.send(Message{Type: PreVote, To: voter, Term: node.state.Term + 1, Index: node.lastIndex, LogTerm: node.lastTerm})
+// RepeatRequests asks the voters that have not answered the campaign, unless its term is not yet durable.
+func (node *Node) RepeatRequests() {
+	if self := node.FindProgress(node.id); self == nil || self.ballot != ballotGranted {
+		return
+	}
+	request := Message{Type: Vote, Term: node.state.Term, Index: node.lastIndex, LogTerm: node.lastTerm}
+	if node.role == PreCandidate {
+		request.Type, request.Term = PreVote, node.state.Term+1
+	}
+	for index := range node.members {
+		if member := &node.members[index]; member.Sets != Learner && member.ballot == ballotPending {
+			request.To = member.ID
+			node.send(request)
+		}
 	}
 }
 

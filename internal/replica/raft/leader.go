@@ -66,7 +66,7 @@ func (node *Node) CheckQuorum() {
 }
 
 // TransferLeadership makes a leader ask target, another voter, to start an election once it has every entry.
-// Calling it again repeats the request. A zero target ends the transfer.
+// Another call, and each response of target, repeats the request. A zero target ends the transfer.
 func (node *Node) TransferLeadership(target identity.ReplicaID) {
 	if target == 0 {
 		node.transferTarget = 0

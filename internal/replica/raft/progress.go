@@ -116,6 +116,7 @@ func (node *Node) handleFollowerResponse(follower *Progress, response *Message) 
 	case response.Index <= node.lastIndex:
 		node.handleAcknowledgement(follower, response.Index)
 	}
+	node.continueTransfer(follower)
 }
 
 func (node *Node) handleRejection(follower *Progress, response *Message) {
@@ -138,12 +139,8 @@ func (node *Node) handleAcknowledgement(follower *Progress, index uint64) {
 	case follower.State == Replicating:
 		follower.inflightBytes -= node.host.GetEntryBytes(previousIndex+1, index+1)
 	}
-	if index > previousIndex {
-		follower.MatchIndex = index
-		if index > node.state.CommitIndex {
-			node.advanceCommit()
-		}
-		node.continueTransfer(follower)
+	if follower.MatchIndex = index; index > node.state.CommitIndex {
+		node.advanceCommit()
 	}
 }
 

@@ -98,7 +98,9 @@ func (schedule *schedule) runEvent() {
 	case choice < 966:
 		node.Campaign()
 		oracle.campaign()
-	case choice < 988:
+	case choice < 972 && oracle == nil:
+		node.RepeatRequests()
+	case choice < 988 && (oracle == nil || node.GetRole() != PreCandidate):
 		node.ForgetLeader()
 		oracle.forgetLeader()
 	case choice < 994:

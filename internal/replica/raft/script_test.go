@@ -116,7 +116,7 @@ func (script *script) runReplicaCommand(replica *testReplica, command string, ar
 	getPeer := func() identity.ReplicaID { return identity.ReplicaID(script.parseNumber(arguments[0])) }
 	run := map[string]func(){
 		"campaign": node.Campaign, "forget-leader": node.ForgetLeader, "check-quorum": node.CheckQuorum, "announce": node.AnnounceCommit,
-		"start-sync": replica.startSync, "finish-sync": replica.finishSync, "sync": replica.syncFully,
+		"repeat": node.RepeatRequests, "start-sync": replica.startSync, "finish-sync": replica.finishSync, "sync": replica.syncFully,
 		"send": replica.sendAppends, "crash": replica.crash, "reopen": replica.reopen, "truncate": replica.truncateLog,
 		"status":          func() { script.printStatus(replica) },
 		"force-election":  func() { node.ForceElection(script.parseNumber(arguments[0])) },
