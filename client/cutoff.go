@@ -6,16 +6,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// cutoffNodeCount is how many nodes are asked for a cutoff at once, so that any two may be paused.
-// Waiting for one would raise the cutoff above the writes that are sent in the meantime.
-const cutoffNodeCount = 3
+const (
+	// cutoffNodeCount is how many nodes may be asked for a cutoff, so that any two may be paused.
+	cutoffNodeCount = 3
+	// The others are asked once the first has sent nothing for cutoffSilenceTimeout, or no cutoff for
+	// cutoffHedgeDelay. The cutoff may cover the writes that are sent in the meantime.
+	cutoffSilenceTimeout = 5 * time.Millisecond
+	cutoffHedgeDelay     = 40 * time.Millisecond
+)
 
 // GetTimestamp returns a cutoff at or above every write acknowledged in spans, and below every write
-// that is sent to them after it returns. It needs a majority of each shard's replicas, but no leader.
+// that is sent to them after it returns. It needs a majority of each shard's replicas.
 // It fails with ErrCutoffTimeout after Options.CutoffTimeout.
 func (client *Client) GetTimestamp(ctx context.Context, spans ...Span) (Timestamp, error) {
 	converted := make([]*pb.Span, len(spans))
@@ -37,29 +44,53 @@ type cutoffRequest struct {
 func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, done func(Timestamp, error)) {
 	ctx, cancel := context.WithCancel(ctx)
 	cutoff := &cutoffRequest{client: client, startTime: client.getTime(), cancel: cancel, done: done}
-	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{
-		Spans: spans, CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout),
-	}}
+	// The caller may reuse spans before the other nodes are asked.
+	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout)}}
+	for _, span := range spans {
+		request.GetTimestamp.Spans = append(request.GetTimestamp.Spans, proto.CloneOf(span))
+	}
 	var first keyspan.Span
 	if len(spans) > 0 {
-		first.Start = spans[0].Start
+		first.Start = request.GetTimestamp.Spans[0].Start
 	}
-	for index, preferred := range client.selectCutoffNodes(first.Start) {
+	askNode := func(preferred *connection) error {
 		call, err := client.newCall(ctx, request, first)
-		if err != nil && index == 0 {
-			cutoff.finish(nil, err)
-			return
-		}
 		if err == nil {
 			call.preferred, call.done = preferred, cutoff.finish
 			call.dispatch()
 		}
+		return err
 	}
-	go cutoff.waitForTimeout(ctx)
+	nodes := client.selectCutoffNodes(first.Start)
+	if err := askNode(nodes[0]); err != nil {
+		cutoff.finish(nil, err)
+		return
+	}
+	go func() {
+		if len(nodes) > 1 && cutoff.waitForHedge(ctx, nodes[0]) == nil {
+			for _, node := range nodes[1:] {
+				_ = askNode(node) // The first call goes on.
+			}
+		}
+		cutoff.waitForTimeout(ctx)
+	}()
 }
 
-// selectCutoffNodes returns distinct nodes, by preference connected replicas of key's shard. It
-// returns one nil element if no node is usable.
+// waitForHedge returns nil once the answer of first is overdue, or the error of ctx.
+func (cutoff *cutoffRequest) waitForHedge(ctx context.Context, first *connection) error {
+	client := cutoff.client
+	hedgeTime := cutoff.startTime + min(cutoffHedgeDelay, client.options.CutoffTimeout/4)
+	for now := client.getTime(); now < hedgeTime && first.isConnected() && first.getSilence(now) < cutoffSilenceTimeout; {
+		if err := client.waitForDelay(ctx, cutoffSilenceTimeout); err != nil {
+			return err
+		}
+		now = client.getTime()
+	}
+	return ctx.Err()
+}
+
+// selectCutoffNodes returns distinct nodes, by preference connected replicas of key's shard, and a follower
+// first. It returns one nil element if no node is usable.
 func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
@@ -84,6 +115,9 @@ func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	}
 	if len(selected) == 0 {
 		return []*connection{nil}
+	}
+	if uint32(selected[0].node) == route.GetLeaderNodeId() && len(selected) > 1 && selected[1].isConnected() {
+		selected[0], selected[1] = selected[1], selected[0]
 	}
 	return selected
 }

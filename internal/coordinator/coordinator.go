@@ -78,6 +78,7 @@ type Coordinator struct {
 	// calls holds the unanswered attempts by node, and backoffCount the retries that wait.
 	calls        map[identity.NodeID]nodeCalls
 	backoffCount int
+	voterPolls   voterPollState
 	// isPolled holds the shards whose voters were polled within pollInterval.
 	isPolled map[identity.ShardID]bool
 	// isUnavailable holds the shards of markUnavailable.
@@ -99,6 +100,7 @@ func New(options Options) *Coordinator {
 		suspects:      map[identity.NodeID]*suspect{},
 	}
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
+	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
 		respond(probe)
 	})

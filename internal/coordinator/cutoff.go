@@ -12,12 +12,14 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// A default cutoff takes two polls of a quorum of each shard. Neither relies on a clock.
+// A default cutoff needs two facts from a quorum of each shard. Neither relies on a clock.
 //
 //  1. It is at least the highest timestamp that the voters have logged. An acknowledged write is in the
 //     logs of a quorum, and any two quorums intersect.
-//  2. The voters raise their floors to it, which binds the leaders of later terms. The present leader
+//  2. The voters have raised their floors to it, which binds the leaders of later terms. The present leader
 //     must be known to stamp above it too, or else be replaced.
+//
+// The first poll proposes the current time. A second is needed only if a voter has logged a later one.
 
 // cutoffCall fixes one default cutoff.
 type cutoffCall struct {
@@ -25,14 +27,14 @@ type cutoffCall struct {
 	spans spanSet
 	// polls are those of the current step.
 	polls []*quorumPoll
-	// minCutoff is the highest logged timestamp of the first step. That step raises cutoff to it and to
-	// the voters' clocks. The second lowers cutoff to the floors of silent leaders, but not below minCutoff.
+	// isSecondStep is set once minCutoff, the highest logged timestamp, is final.
+	isSecondStep bool
+	// cutoff starts as the floor of the step. Silent leaders lower it.
 	minCutoff, cutoff hlc.Timestamp
+	// voterTime is the highest clock that the voters have reported.
+	voterTime hlc.Timestamp
 	// campaignDelay is how long a shard's leader has to confirm minCutoff once a quorum has answered.
 	campaignDelay time.Duration
-	// roundCount numbers the rounds. rejoinRounds has its value when each rejoin checksum was first reported.
-	roundCount   int
-	rejoinRounds map[uint64]int
 }
 
 // findCutoff returns a timestamp at or above every write that was committed in the request's spans,
@@ -45,16 +47,29 @@ func (coordinator *Coordinator) findCutoff(request *pb.GetTimestampRequest, isDi
 	fail := func() { done(0, pb.NewCutoffTimeoutError(timeout, call.cancelPolls())) }
 	timer := coordinator.options.Loop.Schedule(timeout, fail)
 	call.campaignDelay = max(timeout, pb.DefaultCutoffTimeout) / 3
-	call.pollShards(0, func() {
-		call.pollShards(call.cutoff, func() {
-			// After a pause of this node, a response can be handled before the overdue timer.
-			if timer.Cancel(); job.getTime()-startTime > timeout {
-				fail()
-			} else {
-				done(call.cutoff, nil)
-			}
-		})
+	finish := func() {
+		// After a pause of this node, a response can be handled before the overdue timer.
+		if timer.Cancel(); job.getTime()-startTime > timeout {
+			fail()
+		} else {
+			done(call.cutoff, nil)
+		}
+	}
+	call.pollShards(coordinator.getClusterTime(), func() {
+		if call.isSecondStep = call.cutoff < call.minCutoff; call.isSecondStep {
+			call.pollShards(max(call.minCutoff, call.voterTime), finish)
+		} else {
+			finish()
+		}
 	})
+}
+
+// getClusterTime returns the median clock of the node and its peers, or zero if that is unknown.
+func (coordinator *Coordinator) getClusterTime() hlc.Timestamp {
+	if clock := coordinator.options.Clock; clock.HasReference() {
+		return clock.GetReferenceTime()
+	}
+	return 0
 }
 
 // FindHighestTimestamp returns a timestamp at or above every write that was committed in span. It is
@@ -66,13 +81,13 @@ func (coordinator *Coordinator) FindHighestTimestamp(span keyspan.Span, done fun
 	})
 	call.pollShards(0, func() {
 		timer.Cancel()
-		done(call.cutoff, nil)
+		done(max(call.minCutoff, call.voterTime), nil)
 	})
 }
 
 // pollShards polls every shard until it succeeds or the job is cancelled. floor may be zero.
 func (call *cutoffCall) pollShards(floor hlc.Timestamp, done func()) {
-	call.polls = nil
+	call.polls, call.cutoff, call.minCutoff = nil, floor, max(call.minCutoff, hlc.MinValidTimestamp)
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		poll := &quorumPoll{call: call, key: key, floor: floor, done: done}
 		call.polls = append(call.polls, poll)

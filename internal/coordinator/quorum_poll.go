@@ -19,20 +19,21 @@ const leaderPollInterval = 10 * time.Millisecond
 // quorumPoll collects the reports of a quorum of the shard that holds key. Reports count together
 // only under one descriptor; a newer one starts a new round.
 type quorumPoll struct {
-	call *cutoffCall
-	key  []byte
-	// floor is zero in the first step.
+	call  *cutoffCall
+	key   []byte
 	floor hlc.Timestamp
 	done  func(*coordinatorpb.ShardResponse)
 	// round is nil once done has run.
 	round      *pollRound
 	routeRetry routing.Retry
+	// hadQuorum is set once the call's minCutoff covers the shard, in the first step.
+	hadQuorum bool
 	// leaderWait sums the intervals in which a quorum had the floor. A pause of this node adds only one.
 	leaderWait time.Duration
 }
 
 type pollRound struct {
-	number  int
+	number  uint64
 	route   *pb.Route
 	reports map[identity.NodeID]*storepb.VoterReport
 	// answered are the reports that have arrived since the voters were last asked.
@@ -43,8 +44,9 @@ type pollRound struct {
 
 func (poll *quorumPoll) start() {
 	round := &pollRound{route: poll.call.job.getRoutes().Find(poll.key), reports: map[identity.NodeID]*storepb.VoterReport{}}
-	poll.call.roundCount++
-	poll.round, round.number = round, poll.call.roundCount
+	state := &poll.call.job.coordinator.voterPolls
+	state.roundCount++
+	poll.round, round.number = round, state.roundCount
 	if round.route == nil {
 		poll.scheduleRetry(round, &poll.routeRetry, poll.start)
 		return
@@ -61,12 +63,13 @@ func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, cam
 	request := &coordinatorpb.ShardRequest{
 		Key: poll.key, End: descriptor.End, GetVoterReport: true, Floor: uint64(poll.floor),
 		QueryLeader: poll.leaderWait > 0, CampaignTerm: campaignTerm,
+		IsDirectory: job.isDirectory, ShardId: descriptor.Id, Generation: descriptor.Generation, Term: round.route.Term,
 	}
-	job.send(voter.GetNode(), round.route, request, watchedTimeout, func(response *coordinatorpb.ShardResponse) {
+	job.coordinator.requestReport(voter.GetNode(), request, func(report *storepb.VoterReport) {
 		switch {
-		case poll.round != round:
-		case response.VoterReport.CountsFor(descriptor, voter):
-			poll.addReport(round, response.VoterReport)
+		case poll.round != round || job.isCancelled:
+		case report.CountsFor(descriptor, voter):
+			poll.addReport(round, report)
 		case job.getRoutes().Find(poll.key).GetShard().GetGeneration() != descriptor.Generation:
 			poll.start()
 		default:
@@ -77,13 +80,14 @@ func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, cam
 
 func (poll *quorumPoll) addReport(round *pollRound, report *storepb.VoterReport) {
 	round.reports[identity.ReplicaID(report.ReplicaId).GetNode()] = report
-	isRejoinNew := poll.call.recordRejoins(report) >= round.number
-	if call := poll.call; poll.floor == 0 {
-		call.minCutoff = max(call.minCutoff, hlc.Timestamp(report.LogTimestamp), hlc.MinValidTimestamp)
-		call.cutoff = max(call.cutoff, call.minCutoff, hlc.Timestamp(report.ClockTimestamp))
-		if round.hasQuorum() {
-			poll.finish(round)
-		}
+	call, hasQuorum := poll.call, round.hasQuorum()
+	isRejoinNew := call.job.coordinator.voterPolls.recordRejoins(report) >= round.number
+	if !call.isSecondStep && !poll.hadQuorum {
+		call.minCutoff = max(call.minCutoff, hlc.Timestamp(report.LogTimestamp))
+		call.voterTime, poll.hadQuorum = max(call.voterTime, hlc.Timestamp(report.ClockTimestamp)), hasQuorum
+	}
+	if call.cutoff < call.minCutoff {
+		poll.finishIfDecided(round)
 		return
 	}
 	if isRejoinNew { // A voter may have lost the floor with its disk since its report, and rejoined without it.
@@ -91,29 +95,34 @@ func (poll *quorumPoll) addReport(round *pollRound, report *storepb.VoterReport)
 		return
 	}
 	round.answered = append(round.answered, report)
-	if !poll.finishIfFenced(round) && round.leaderTimer == nil && round.hasQuorum() {
+	if !poll.finishIfDecided(round) && round.leaderTimer == nil && hasQuorum {
 		poll.waitForLeader(round)
 	}
 }
 
-// recordRejoins returns the number of the last round that began before the call knew the rejoins of report.
-func (call *cutoffCall) recordRejoins(report *storepb.VoterReport) int {
-	if checksum := report.RejoinChecksum; checksum != 0 && call.rejoinRounds[checksum] == 0 {
-		if call.rejoinRounds == nil {
-			call.rejoinRounds = map[uint64]int{}
+// recordRejoins returns the number of the last round that began before the node knew the rejoins of report.
+func (state *voterPollState) recordRejoins(report *storepb.VoterReport) uint64 {
+	key := rejoinKey{report.ShardId, report.RejoinChecksum}
+	if key.checksum != 0 && state.rejoinRounds[key] == 0 {
+		if len(state.rejoinRounds) == maxRejoinChecksumCount {
+			clear(state.rejoinRounds)
 		}
-		call.rejoinRounds[checksum] = call.roundCount
+		state.rejoinRounds[key] = state.roundCount
 	}
-	return call.rejoinRounds[report.RejoinChecksum]
+	return state.rejoinRounds[key]
 }
 
-// finishIfFenced reports whether no later write can commit on the shard at or below the call's cutoff.
-func (poll *quorumPoll) finishIfFenced(round *pollRound) bool {
-	call, leaderFloor := poll.call, round.getLeaderFloor()
-	if leaderFloor < call.minCutoff || leaderFloor < call.cutoff && poll.leaderWait < 2*leaderPollInterval {
-		return false
+// finishIfDecided ends the poll once no later write can commit on the shard at or below the call's cutoff,
+// or once it has had a quorum in a first step whose cutoff is too low.
+func (poll *quorumPoll) finishIfDecided(round *pollRound) bool {
+	call := poll.call
+	if call.cutoff >= call.minCutoff || !poll.hadQuorum {
+		leaderFloor := round.getLeaderFloor()
+		if leaderFloor < call.minCutoff || leaderFloor < call.cutoff && poll.leaderWait < 2*leaderPollInterval {
+			return false
+		}
+		call.cutoff = min(call.cutoff, leaderFloor)
 	}
-	call.cutoff = min(call.cutoff, leaderFloor)
 	poll.finish(round)
 	return true
 }
@@ -121,7 +130,7 @@ func (poll *quorumPoll) finishIfFenced(round *pollRound) bool {
 // waitForLeader has the voters query their leader, and after campaignDelay has one of them replace it.
 func (poll *quorumPoll) waitForLeader(round *pollRound) {
 	round.leaderTimer = poll.scheduleInRound(round, leaderPollInterval, func() {
-		if poll.leaderWait += leaderPollInterval; poll.finishIfFenced(round) {
+		if poll.leaderWait += leaderPollInterval; poll.finishIfDecided(round) {
 			return
 		}
 		answered, candidate := round.answered, round.selectCandidate()

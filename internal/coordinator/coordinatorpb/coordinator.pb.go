@@ -439,6 +439,96 @@ func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
 	return nil
 }
 
+// VoterRequests has the requests with get_voter_report that one cycle made for a node.
+type VoterRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*ShardRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterRequests) Reset() {
+	*x = VoterRequests{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterRequests) ProtoMessage() {}
+
+func (x *VoterRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
+func (*VoterRequests) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *VoterRequests) GetRequests() []*ShardRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// VoterResponses answers VoterRequests, in the same order.
+type VoterResponses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Responses     []*ShardResponse       `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterResponses) Reset() {
+	*x = VoterResponses{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterResponses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterResponses) ProtoMessage() {}
+
+func (x *VoterResponses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
+func (*VoterResponses) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *VoterResponses) GetResponses() []*ShardResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 // Probe tests whether a node answers.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +538,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +550,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +563,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileDescriptor
@@ -521,7 +611,11 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
-	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"\a\n" +
+	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"R\n" +
+	"\rVoterRequests\x12A\n" +
+	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\"V\n" +
+	"\x0eVoterResponses\x12D\n" +
+	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"\a\n" +
 	"\x05ProbeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
@@ -536,37 +630,41 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),         // 0: tidemark.coordinator.v1.ShardRequest
 	(*ResultQuery)(nil),          // 1: tidemark.coordinator.v1.ResultQuery
 	(*Relay)(nil),                // 2: tidemark.coordinator.v1.Relay
 	(*ShardResponse)(nil),        // 3: tidemark.coordinator.v1.ShardResponse
-	(*Probe)(nil),                // 4: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),   // 5: tidemark.v1.Request
-	(*shardpb.Command)(nil),      // 6: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil), // 7: tidemark.v1.RequestId
-	(*tidemarkpb.Error)(nil),     // 8: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),     // 9: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),  // 10: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),  // 11: tidemark.store.v1.VoterReport
+	(*VoterRequests)(nil),        // 4: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),       // 5: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                // 6: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),   // 7: tidemark.v1.Request
+	(*shardpb.Command)(nil),      // 8: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil), // 9: tidemark.v1.RequestId
+	(*tidemarkpb.Error)(nil),     // 10: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),     // 11: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),  // 12: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),  // 13: tidemark.store.v1.VoterReport
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	5,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	6,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	7,  // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	7,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	8,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	9,  // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	1,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	2,  // 4: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	7,  // 5: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	8,  // 6: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	9,  // 7: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	10, // 8: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	11, // 9: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 5: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	10, // 6: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	11, // 7: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	12, // 8: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	13, // 9: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	0,  // 10: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	3,  // 11: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -580,7 +678,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
