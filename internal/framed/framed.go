@@ -26,21 +26,22 @@ const (
 )
 
 const (
-	headerBytes = 4
+	// HeaderBytes is the size of the length that precedes each message.
+	HeaderBytes = 4
 	// readBufferBytes lets one read take a small message. The rest of a large one bypasses the buffer.
 	readBufferBytes = 16 << 10
-	// tlsBufferBytes is the size of a TLS record.
-	tlsBufferBytes = 16 << 10
+	// TLSRecordBytes is the size of a TLS record.
+	TLSRecordBytes = 16 << 10
 )
 
-// Connection allows one sender and one receiver at a time.
+// Connection is the client's end. It allows one sender and one receiver at a time.
 type Connection struct {
 	net.Conn
 	reader *bufio.Reader
 	// writer and socket are nil without TLS, where one system call takes all parts of a message.
 	writer *bufio.Writer
 	socket *Socket
-	header [headerBytes]byte
+	header [HeaderBytes]byte
 	parts  net.Buffers
 }
 
@@ -48,7 +49,7 @@ type Connection struct {
 func NewConnection(connection net.Conn) *Connection {
 	result := &Connection{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		result.writer, result.socket = bufio.NewWriterSize(connection, tlsBufferBytes), secured.NetConn().(*Socket)
+		result.writer, result.socket = bufio.NewWriterSize(connection, TLSRecordBytes), secured.NetConn().(*Socket)
 	}
 	return result
 }
@@ -56,7 +57,7 @@ func NewConnection(connection net.Conn) *Connection {
 // SendMessage writes message, and frees it.
 func (connection *Connection) SendMessage(message mem.BufferSlice) (err error) {
 	defer message.Free()
-	parts := append(connection.parts[:0], binary.BigEndian.AppendUint32(connection.header[:0], uint32(message.Len())))
+	parts := append(connection.parts[:0], AppendLength(connection.header[:0], message.Len()))
 	for _, buffer := range message {
 		parts = append(parts, buffer.ReadOnlyData())
 	}
@@ -72,16 +73,27 @@ func (connection *Connection) SendMessage(message mem.BufferSlice) (err error) {
 
 // ReadLength waits for the next message, and returns its length. The caller then reads it with ReadBody.
 func (connection *Connection) ReadLength() (int, error) {
-	header, err := connection.reader.Peek(headerBytes)
+	header, err := connection.reader.Peek(HeaderBytes)
 	if err != nil {
 		return 0, err
 	}
+	length, err := DecodeLength(header)
+	_, _ = connection.reader.Discard(HeaderBytes) // The bytes are buffered.
+	return length, err
+}
+
+// AppendLength appends the header of a message.
+func AppendLength(buffer []byte, length int) []byte {
+	return binary.BigEndian.AppendUint32(buffer, uint32(length))
+}
+
+// DecodeLength returns the length in a message's header.
+func DecodeLength(header []byte) (int, error) {
 	length := binary.BigEndian.Uint32(header)
 	if length > pb.MaxMessageBytes {
 		return 0, fmt.Errorf("stream message has %d bytes, above the limit of %d", length, pb.MaxMessageBytes)
 	}
-	_, err = connection.reader.Discard(headerBytes)
-	return int(length), err
+	return int(length), nil
 }
 
 // ReadBody fills body.
@@ -91,12 +103,13 @@ func (connection *Connection) ReadBody(body []byte) error {
 }
 
 // SendGreeting sends the node's first message, which refuses the connection unless refusal is nil.
-func (connection *Connection) SendGreeting(refusal *pb.Error) error {
+func SendGreeting(writer io.Writer, refusal *pb.Error) error {
 	encoded, err := refusal.MarshalVT()
 	if err != nil {
 		return err
 	}
-	return connection.SendMessage(mem.BufferSlice{mem.SliceBuffer(encoded)})
+	_, err = writer.Write(append(AppendLength(nil, len(encoded)), encoded...))
+	return err
 }
 
 // ReadGreeting returns the node's refusal as a *pb.Error.
@@ -115,18 +128,10 @@ func (connection *Connection) ReadGreeting() error {
 // RequestIdentity sends the client's optional first message, which is empty. ReadIdentity reads the answer, after the greeting.
 func (connection *Connection) RequestIdentity() error { return connection.SendMessage(nil) }
 
-// AnswerIdentityRequest waits for the client's first message, and sends own if that message asks for it.
-func (connection *Connection) AnswerIdentityRequest(own recipient.Identity) error {
-	header, err := connection.reader.Peek(headerBytes)
-	if err != nil || binary.BigEndian.Uint32(header) != 0 {
-		return err
-	}
-	_, _ = connection.reader.Discard(headerBytes) // The bytes are buffered.
-	encoded, err := (&pb.GetRoutesResponse{ClusterId: uint64(own.ClusterID), NodeId: uint32(own.NodeID)}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	return connection.SendMessage(mem.BufferSlice{mem.SliceBuffer(encoded)})
+// EncodeIdentity returns the node's answer to RequestIdentity.
+func EncodeIdentity(own recipient.Identity) []byte {
+	encoded, _ := (&pb.GetRoutesResponse{ClusterId: uint64(own.ClusterID), NodeId: uint32(own.NodeID)}).MarshalVT() // It cannot fail.
+	return encoded
 }
 
 // ReadIdentity returns the answer to RequestIdentity.

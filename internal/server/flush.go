@@ -1,38 +1,54 @@
 package server
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/wilvane/tidemark/internal/env"
 )
 
-// streamSet holds the streams that have responses of reads, but whose sender has not been woken.
-type streamSet struct {
-	mutex   sync.Mutex
-	streams []*clientStream
+// connectionQueue holds the connections whose responses nothing is sending yet. It is safe for concurrent use.
+type connectionQueue struct {
+	mutex       sync.Mutex
+	connections []*framedConnection
+	firstIndex  int
 }
 
-func (set *streamSet) addStream(stream *clientStream) {
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	set.streams = append(set.streams, stream)
+func (queue *connectionQueue) addConnection(connection *framedConnection) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	queue.connections = append(queue.connections, connection)
 }
 
-func (set *streamSet) flushStreams() {
-	set.mutex.Lock()
-	streams := set.streams
-	set.streams = nil
-	set.mutex.Unlock()
-	for _, stream := range streams {
-		stream.wakeSender()
+// takeConnection returns nil if the queue is empty.
+func (queue *connectionQueue) takeConnection() (connection *framedConnection, remainingCount int) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if len(queue.connections) == 0 {
+		return nil, 0
+	}
+	connection = queue.connections[queue.firstIndex]
+	if queue.firstIndex++; 2*queue.firstIndex >= len(queue.connections) {
+		queue.connections, queue.firstIndex = slices.Delete(queue.connections, 0, queue.firstIndex), 0
+	}
+	return connection, len(queue.connections) - queue.firstIndex
+}
+
+// flushConnections leaves the connections that are added meanwhile to whoever adds them.
+func (queue *connectionQueue) flushConnections() {
+	connection, remainingCount := queue.takeConnection()
+	for ; connection != nil; remainingCount-- {
+		if connection.flushResponses(); remainingCount == 0 {
+			return
+		}
+		connection, _ = queue.takeConnection()
 	}
 }
 
-// flushingExecutor wakes the senders at the end of each read task. Its responses then share one
-// wake-up and one socket write per stream.
+// flushingExecutor sends the responses of each read task at its end, with one socket write per connection.
 type flushingExecutor struct {
 	env.Executor
-	unflushed *streamSet
+	unflushed *connectionQueue
 }
 
 func (executor flushingExecutor) Submit(class env.TaskClass, task func()) {
@@ -42,6 +58,6 @@ func (executor flushingExecutor) Submit(class env.TaskClass, task func()) {
 	}
 	executor.Executor.Submit(class, func() {
 		task()
-		executor.unflushed.flushStreams()
+		executor.unflushed.flushConnections()
 	})
 }

@@ -71,6 +71,7 @@ func (inbound *inboundBudget) getUnmeteredBytes() int {
 type meteredConnection struct {
 	net.Conn
 	inbound       *inboundBudget
+	outbound      outboundMeter
 	unaryReceives chan struct{}
 	lifetime      context.Context
 	cancel        context.CancelFunc
@@ -94,9 +95,12 @@ type meteredAddress struct {
 	connection *meteredConnection
 }
 
-func newMeteredConnection(connection net.Conn, inbound *inboundBudget) *meteredConnection {
+func newMeteredConnection(connection net.Conn, inbound *inboundBudget, responses *responseBudget) *meteredConnection {
 	metered := &meteredConnection{Conn: connection, inbound: inbound, unaryReceives: make(chan struct{}, maxUnaryReceiveCount), overflow: make(chan struct{})}
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
+	metered.outbound.budget = responses
+	// gRPC closes a connection whose read fails.
+	responses.addConnection(&metered.outbound.account, func() { _ = connection.SetDeadline(time.Now()) })
 	return metered
 }
 
@@ -111,11 +115,18 @@ func (connection *meteredConnection) RemoteAddr() net.Addr {
 
 func (connection *meteredConnection) Close() error {
 	connection.cancel()
+	connection.outbound.close()
 	connection.mutex.Lock()
 	connection.releaseSlot()
 	connection.setBufferedBytes(0)
 	connection.mutex.Unlock()
 	return connection.Conn.Close()
+}
+
+func (connection *meteredConnection) Write(buffer []byte) (int, error) {
+	count, err := connection.Conn.Write(buffer)
+	connection.outbound.account.recordProgress(count)
+	return count, err
 }
 
 func (connection *meteredConnection) Read(buffer []byte) (int, error) {
@@ -206,7 +217,16 @@ func newMeteredService() *grpc.ServiceDesc {
 		service.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 			call := &keyValueService{server: implementation.(*keyValueService).server}
 			defer func() { call.server.releaseRequest(call.reservedBytes) }()
-			return method.Handler(call, ctx, func(request any) error { return call.receiveRequest(ctx, decode, request.(proto.Message)) }, interceptor)
+			receive := func(request any) error { return call.receiveRequest(ctx, decode, request.(proto.Message)) }
+			response, err := method.Handler(call, ctx, receive, interceptor)
+			if err != nil || !call.hasLargeResponse {
+				return response, err
+			}
+			encoded, err := codec{}.Marshal(response)
+			if err != nil {
+				return nil, err
+			}
+			return getConnection(ctx).outbound.trackMessage(encoded, func() {}), nil
 		}
 	}
 	return &service

@@ -101,7 +101,7 @@ func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
 	var connections []*meteredConnection
 	for range connectionCount {
 		clientSocket, serverSocket := net.Pipe()
-		connection := newMeteredConnection(countingConnection{serverSocket, &readBytes}, inbound)
+		connection := newMeteredConnection(countingConnection{serverSocket, &readBytes}, inbound, &responseBudget{})
 		connections = append(connections, connection)
 		readers.Go(func() { _, _ = clientSocket.Write(make([]byte, 2*maxUnmeteredBytes)) })
 		readers.Go(func() {

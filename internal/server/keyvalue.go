@@ -21,6 +21,8 @@ type keyValueService struct {
 	server *Server
 	// reservedBytes is the charge of a large unary request, until serveUnary takes it. Each unary call has its own service.
 	reservedBytes int64
+	// hasLargeResponse is set if the response counts against the response budget.
+	hasLargeResponse bool
 }
 
 func (service *keyValueService) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
@@ -92,15 +94,24 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 		server.metrics.recordRequest(operation, failure, 0)
 		return nil, failure
 	}
-	return callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
+	response, err := callOnLoop(ctx, server, func(done func(*pb.Response, *pb.Error)) {
 		server.loop.CountRequest()
 		request.ShortenCutoffTimeout(server.getUptime() - startTime)
 		server.serve(request, func(response *pb.Response) {
-			server.releaseRequest(chargedBytes)
-			server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
+			if server.releaseRequest(chargedBytes); getRowBytes(response) < minReferencedBytes {
+				server.metrics.recordRequest(operation, response.Error, server.getUptime()-startTime)
+			}
 			done(response, response.Error)
 		})
 	})
+	if service.hasLargeResponse = err == nil && getRowBytes(response) >= minReferencedBytes; !service.hasLargeResponse {
+		return response, err
+	}
+	failure = server.responseBudget.checkRows(&getConnection(ctx).outbound.account, getRowBytes(response))
+	if server.metrics.recordRequest(operation, failure, server.getUptime()-startTime); failure != nil {
+		return nil, failure
+	}
+	return response, nil
 }
 
 // callOnLoop runs start on the node's loop, and waits until it calls done, once, on any goroutine.

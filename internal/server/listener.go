@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/framed"
 )
 
@@ -64,7 +65,7 @@ func (router *clientRouter) selectProtocol(connection net.Conn) (net.Conn, chan 
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer func() { _ = connection.SetDeadline(time.Time{}) }()
 	if router.tlsConfig != nil {
-		secured := tls.Server(&framed.Socket{Conn: connection}, router.tlsConfig)
+		secured := tls.Server(&osenv.Socket{Conn: connection}, router.tlsConfig)
 		err := secured.Handshake()
 		switch secured.ConnectionState().NegotiatedProtocol {
 		case "h2":
@@ -137,15 +138,16 @@ func (connection *prefixedConnection) Read(buffer []byte) (int, error) {
 // meters the connection.
 type routedCredentials struct {
 	credentials.TransportCredentials
-	inbound *inboundBudget
+	inbound   *inboundBudget
+	responses *responseBudget
 }
 
-func newRoutedCredentials(inbound *inboundBudget) routedCredentials {
-	return routedCredentials{insecure.NewCredentials(), inbound}
+func (server *Server) newRoutedCredentials() routedCredentials {
+	return routedCredentials{insecure.NewCredentials(), server.inbound, &server.responseBudget}
 }
 
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	metered := newMeteredConnection(connection, routed.inbound)
+	metered := newMeteredConnection(connection, routed.inbound, routed.responses)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
 		return metered, credentials.TLSInfo{State: secured.ConnectionState()}, nil
 	}

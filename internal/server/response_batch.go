@@ -3,58 +3,65 @@ package server
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/bufferpool"
+	"github.com/wilvane/tidemark/internal/framed"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-const (
-	// minReferencedBytes is the size from which referring to rows costs less than copying them.
-	minReferencedBytes = 2 << 10
-	initialFieldBytes  = 4 << 10
-)
+// minReferencedBytes is the size from which referring to rows costs less than copying them.
+const minReferencedBytes = 2 << 10
 
 // Protobuf tags in kv.proto.
 const (
-	tagResponses     = 1<<3 | byte(protowire.BytesType)
-	tagBatchInterval = 2<<3 | byte(protowire.VarintType)
-	tagResponseTag   = 1<<3 | byte(protowire.VarintType)
-	tagGet           = 4<<3 | byte(protowire.BytesType)
-	tagScan          = 5<<3 | byte(protowire.BytesType)
-	tagEncodedRows   = 1<<3 | byte(protowire.BytesType)
-	tagRow           = 1<<3 | byte(protowire.BytesType)
-	tagValue         = 2<<3 | byte(protowire.BytesType)
+	tagResponses   = 1<<3 | byte(protowire.BytesType)
+	tagResponseTag = 1<<3 | byte(protowire.VarintType)
+	tagGet         = 4<<3 | byte(protowire.BytesType)
+	tagScan        = 5<<3 | byte(protowire.BytesType)
+	tagEncodedRows = 1<<3 | byte(protowire.BytesType)
+	tagRow         = 1<<3 | byte(protowire.BytesType)
+	tagValue       = 2<<3 | byte(protowire.BytesType)
 )
 
 // responseBatch is a ResponseBatch that is being encoded. It refers to pages and large values,
 // which are most of its bytes. It modifies no response, because several requests may share one.
 type responseBatch struct {
-	// fields holds all other bytes. The references belong at their offsets in it.
-	fields     *[]byte
+	// fields holds space for a header, and all other bytes. The references belong at their offsets in it.
+	fields     []byte
 	references []reference
-	byteCount  int
+	// byteCount excludes the header.
+	byteCount int
+	isSealed  bool
 }
 
 type reference struct {
 	offset int
-	buffer mem.Buffer
+	data   []byte
+	// owner is recycled with the batch, unless it is nil.
+	owner *pb.Response
 }
 
-// recycledResponse is the mem.BufferPool of one page, which it recycles when gRPC has sent its rows.
-type recycledResponse struct{ response *pb.Response }
+var responseBatches = sync.Pool{New: func() any { return &responseBatch{fields: make([]byte, framed.HeaderBytes)} }}
 
-func (recycledResponse) Get(int) *[]byte { panic("a recycled response provides no buffers") }
+func newResponseBatch() *responseBatch { return responseBatches.Get().(*responseBatch) }
 
-func (pool recycledResponse) Put(*[]byte) { shard.RecycleResponse(pool.response) }
+// recycle is called once nothing refers to the batch's message.
+func (batch *responseBatch) recycle() {
+	for _, referenced := range batch.references {
+		if referenced.owner != nil {
+			shard.RecycleResponse(referenced.owner)
+		}
+	}
+	clear(batch.references)
+	*batch = responseBatch{fields: batch.fields[:framed.HeaderBytes], references: batch.references[:0]}
+	responseBatches.Put(batch)
+}
 
-func newResponseBatch() responseBatch {
-	fields := bufferpool.Shared.Get(initialFieldBytes)
-	*fields = (*fields)[:0]
-	return responseBatch{fields: fields}
+func (batch *responseBatch) hasSpace(rowBytes int) bool {
+	return !batch.isSealed && batch.byteCount+rowBytes <= responseBatchBytes
 }
 
 // getFieldBytes returns the size of a length-delimited field.
@@ -68,12 +75,12 @@ func beginField(fields []byte, tag byte, contentBytes, prefixBytes int) []byte {
 }
 
 // addResponse recycles response, now or when it is sent, if isExclusive is set.
-func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExclusive bool) {
-	fields, startLength := *batch.fields, len(*batch.fields)
+func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExclusive bool) (addedBytes int) {
+	fields := batch.fields
 	beginResponse := func(bodyBytes int) []byte {
 		return binary.AppendUvarint(append(beginField(fields, tagResponses, 1+protowire.SizeVarint(tag)+bodyBytes, 0), tagResponseTag), tag)
 	}
-	var referenced mem.Buffer
+	var referenced reference
 	if page, row := response.Scan, response.Get.GetRow(); len(page.GetEncodedRows()) >= minReferencedBytes {
 		prefix := pb.ScanPage{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan, RowCount: page.RowCount}
 		prefixBytes := prefix.SizeVT()
@@ -81,11 +88,9 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 		fields = beginField(beginResponse(getFieldBytes(pageBytes)), tagScan, pageBytes, prefixBytes)
 		_, _ = prefix.MarshalToSizedBufferVT(fields)
 		fields = beginField(fields, tagEncodedRows, len(page.EncodedRows), 0)
-		var pool mem.BufferPool
-		if isExclusive {
-			pool = recycledResponse{response}
+		if referenced.data = page.EncodedRows; isExclusive {
+			referenced.owner = response
 		}
-		referenced = mem.NewBuffer(&page.EncodedRows, pool)
 	} else if len(row.GetValue()) >= minReferencedBytes {
 		getPrefix, rowPrefix := pb.GetResponse{ReadTimestamp: response.Get.ReadTimestamp}, pb.Row{Key: row.Key, Timestamp: row.Timestamp}
 		rowBytes := rowPrefix.SizeVT() + getFieldBytes(len(row.Value))
@@ -94,7 +99,7 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 		_, _ = getPrefix.MarshalToSizedBufferVT(fields)
 		fields = beginField(fields, tagRow, rowBytes, rowPrefix.SizeVT())
 		_, _ = rowPrefix.MarshalToSizedBufferVT(fields)
-		fields, referenced = beginField(fields, tagValue, len(row.Value), 0), mem.SliceBuffer(row.Value)
+		fields, referenced.data = beginField(fields, tagValue, len(row.Value), 0), row.Value
 	} else {
 		size := response.SizeVT()
 		fields = beginResponse(size)
@@ -104,20 +109,20 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 			shard.RecycleResponse(response)
 		}
 	}
-	*batch.fields, batch.byteCount = fields, batch.byteCount+len(fields)-startLength
-	if referenced != nil {
-		batch.references, batch.byteCount = append(batch.references, reference{len(fields), referenced}), batch.byteCount+referenced.Len()
+	addedBytes = len(fields) - len(batch.fields) + len(referenced.data)
+	batch.fields, batch.byteCount = fields, batch.byteCount+addedBytes
+	if referenced.offset = len(fields); referenced.data != nil {
+		batch.references = append(batch.references, referenced)
 	}
+	return addedBytes
 }
 
-// finishMessage ends the batch, and returns its encoding, which the caller frees.
-func (batch *responseBatch) finishMessage(intervalMicroseconds uint64) mem.BufferSlice {
-	*batch.fields = binary.AppendUvarint(append(*batch.fields, tagBatchInterval), intervalMicroseconds)
-	fields := mem.NewBuffer(batch.fields, bufferpool.Shared)
-	defer fields.Free()
-	message, offset := make(mem.BufferSlice, 0, 2*len(batch.references)+1), 0
+// appendMessage appends the parts of the batch's framed message. The first part begins with the header.
+func (batch *responseBatch) appendMessage(parts [][]byte) [][]byte {
+	framed.AppendLength(batch.fields[:0], batch.byteCount)
+	offset := 0
 	for _, referenced := range batch.references {
-		message, offset = append(message, fields.Slice(offset, referenced.offset), referenced.buffer), referenced.offset
+		parts, offset = append(parts, batch.fields[offset:referenced.offset], referenced.data), referenced.offset
 	}
-	return append(message, fields.Slice(offset, fields.Len()))
+	return append(parts, batch.fields[offset:])
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/framed"
 )
 
 func TestEncodedBatchEqualsTheGeneratedEncoding(t *testing.T) {
@@ -21,7 +22,7 @@ func TestEncodedBatchEqualsTheGeneratedEncoding(t *testing.T) {
 		{{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "full")}, {Get: &pb.GetResponse{ReadTimestamp: 9, Row: &pb.Row{Key: []byte("k"), Value: make([]byte, 1<<20), Timestamp: 8}}}, newPage(5000)},
 		{{Get: &pb.GetResponse{}}},
 	} {
-		expected, actual := &pb.ResponseBatch{BatchIntervalMicroseconds: 750}, &pb.ResponseBatch{}
+		expected, actual := &pb.ResponseBatch{}, &pb.ResponseBatch{}
 		batch := newResponseBatch()
 		for index, response := range responses {
 			tagged := proto.CloneOf(response)
@@ -29,9 +30,10 @@ func TestEncodedBatchEqualsTheGeneratedEncoding(t *testing.T) {
 			expected.Responses = append(expected.Responses, tagged)
 			batch.addResponse(tagged.Tag, response, false)
 		}
-		message := batch.finishMessage(750)
-		require.NoError(t, proto.Unmarshal(message.Materialize(), actual))
-		message.Free()
+		message := bytes.Join(batch.appendMessage(nil), nil)
+		batch.recycle()
+		require.Equal(t, framed.AppendLength(nil, len(message)-framed.HeaderBytes), message[:framed.HeaderBytes])
+		require.NoError(t, proto.Unmarshal(message[framed.HeaderBytes:], actual))
 		require.True(t, proto.Equal(expected, actual))
 	}
 }

@@ -81,10 +81,11 @@ type Server struct {
 	grpcServer   *grpc.Server
 	framedServer *framedServer
 
-	requestBudget, largeRequestBudget, responseBudget byteBudget
-	inbound                                           *inboundBudget
-	unflushedStreams                                  streamSet
-	metrics                                           *metrics
+	requestBudget, largeRequestBudget byteBudget
+	responseBudget                    responseBudget
+	inbound                           *inboundBudget
+	unflushed                         connectionQueue
+	metrics                           *metrics
 }
 
 var services []func(*Server)
@@ -174,7 +175,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	defer server.framedServer.closeConnections() // A failed node never answers the requests that its streams wait for.
 
 	// Until the node runs, a second gRPC server answers probes and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(newRoutedCredentials(server.inbound)), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+	startupServer := grpc.NewServer(grpc.Creds(server.newRoutedCredentials()), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
 	pb.RegisterFormationServer(startupServer, &formationService{server: server})
@@ -198,6 +199,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	}
 	server.enforceRoles()
 	server.loop.SetCycleInterval(server.config.CycleInterval)
+	server.loop.SetFlush(server.unflushed.flushConnections)
 	go server.loop.Run()
 	go server.executor.AdaptProcessorCount(ctx)
 	server.startupReason.Store(nil)
@@ -248,7 +250,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushedStreams})
+	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed})
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}
@@ -310,7 +312,7 @@ func (server *Server) newGRPCServer() *grpc.Server {
 	// Workers keep their stacks, which a new goroutine for each unary call would have to grow.
 	const workerCount = 256
 	grpcServer := grpc.NewServer(
-		grpc.Creds(newRoutedCredentials(server.inbound)),
+		grpc.Creds(server.newRoutedCredentials()),
 		grpc.ForceServerCodecV2(codec{}),
 		experimental.BufferPool(bufferpool.Shared),
 		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),

@@ -20,9 +20,10 @@ import (
 func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, func(*pb.Response))) (*Server, pb.KeyValueClient) {
 	loop, err := osenv.NewLoop()
 	require.NoError(t, err)
+	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
+	loop.SetFlush(server.unflushed.flushConnections)
 	go loop.Run()
 	t.Cleanup(loop.Stop)
-	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
 	server.identity.Store(&nodeIdentity{ClusterID: 1, NodeID: 1})
 	server.setBudgets(budgetBytes)
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
@@ -134,27 +135,6 @@ func TestClientThatDoesNotReadHoldsBoundedMemory(t *testing.T) {
 	require.Equal(t, map[uint64]pb.ErrorCode{0: 0}, receiveAll(t, other))
 	cancel()
 	requireEmptyBudgets(t, server)
-}
-
-func TestSlowClientLeavesTheBudgetToOthers(t *testing.T) {
-	const budgetBytes, valueBytes, batchSize = 256 << 20, 1 << 20, 32
-	response, served := &pb.Response{Get: &pb.GetResponse{Row: &pb.Row{Value: make([]byte, valueBytes)}}}, make(chan struct{}, batchSize)
-	server, client := startStreamServer(t, budgetBytes, func(_ *pb.Request, respond func(*pb.Response)) {
-		respond(response)
-		served <- struct{}{}
-	})
-	stalled, err := client.Stream(t.Context())
-	require.NoError(t, err)
-	for batchIndex := range 2 * budgetBytes / valueBytes / batchSize {
-		require.NoError(t, stalled.Send(newGetBatch(batchSize)))
-		for range batchSize {
-			<-served
-		}
-		if batchIndex < 2 {
-			time.Sleep(2 * maxSendTime)
-		}
-	}
-	require.Less(t, server.responseBudget.usedBytes.Load(), int64(budgetBytes/2))
 }
 
 // BenchmarkStream measures the stream path without a node, with its client in the same process.

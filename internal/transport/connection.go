@@ -3,6 +3,10 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wilvane/tidemark/internal/env/osenv"
 )
@@ -11,6 +15,10 @@ const (
 	receiveBufferBytes = 256 << 10
 	// maxCallsPerCycle bounds the reads, and the writes, of one connection in one cycle.
 	maxCallsPerCycle = 8
+	// A connection is broken once minUnacknowledgedCount retransmissions or window probes have had no
+	// acknowledgement, and nothing else has had one for unacknowledgedTimeout.
+	unacknowledgedTimeout, minUnacknowledgedCount = 2500 * time.Millisecond, 3
+	acknowledgementCheckInterval                  = 500 * time.Millisecond
 )
 
 // connection is an established connection. It belongs to the loop.
@@ -27,6 +35,8 @@ type connection struct {
 	decoder frameDecoder
 
 	isFlushScheduled, hasLazyMessage, isRetiring, hasSentGoodbye, isClosed bool
+	// isSocketFull is set while the socket has output, and hasReceived from a read until checkAcknowledgements.
+	isSocketFull, hasReceived bool
 	// idleSweepCount is the number of sweeps since the last byte was sent or received.
 	idleSweepCount int
 }
@@ -36,14 +46,14 @@ func (link *connection) handleReady(isReadable, isWritable bool) {
 		link.network.scheduleFlush(link)
 	}
 	for callCount := 0; isReadable && callCount < maxCallsPerCycle && !link.isClosed; callCount++ {
-		input, err := link.socket.receiveBytes(link.network.receiveBuffer)
+		input, err := link.socket.ReceiveBytes(link.network.receiveBuffer)
 		if err != nil {
 			link.close(err)
 			return
 		}
 		link.network.stats.ReadCallCount++
 		link.network.stats.ReceivedBytes += uint64(len(input))
-		link.idleSweepCount = 0
+		link.idleSweepCount, link.hasReceived = 0, true
 		link.processInput(input)
 		isReadable = len(input) == receiveBufferBytes
 	}
@@ -62,13 +72,13 @@ func (link *connection) decodeInput(input []byte) error {
 	if link.tls == nil {
 		return link.decoder.decodeBytes(input)
 	}
-	link.socket.input = input
+	link.socket.SetInput(input)
 	for buffer := link.network.plaintextBuffer; ; {
 		count, readErr := link.tls.Read(buffer)
 		if err := link.decoder.decodeBytes(buffer[:count]); err != nil {
 			return err
 		}
-		if errors.Is(readErr, errNoInput) {
+		if errors.Is(readErr, osenv.ErrNoInput) {
 			return nil
 		} else if readErr != nil {
 			return readErr
@@ -88,26 +98,24 @@ func (link *connection) deliverMessage(channel Channel, payload []byte) {
 // flushQueues writes until the queues are empty, the socket is full or the cycle's share is used.
 func (link *connection) flushQueues() error {
 	for range maxCallsPerCycle {
-		if len(link.socket.output) == 0 {
-			if err := link.encodeFrames(); err != nil {
+		if !link.isSocketFull {
+			if hasFrames, err := link.encodeFrames(); err != nil {
 				return err
+			} else if !hasFrames {
+				break
 			}
 		}
-		if len(link.socket.output) == 0 {
-			break
-		}
-		count, err := link.socket.sendOutput()
+		count, isFull, err := link.socket.SendOutput()
 		if err != nil {
 			return err
 		}
 		link.network.stats.WriteCallCount++
 		link.network.stats.SentBytes += uint64(count)
-		link.idleSweepCount = 0
-		if len(link.socket.output) > 0 {
+		if link.idleSweepCount, link.isSocketFull = 0, isFull; isFull {
 			break
 		}
 	}
-	hasBacklog := len(link.socket.output) > 0 || link.queues.getBytes() > 0 || link.isRetiring && !link.hasSentGoodbye
+	hasBacklog := link.isSocketFull || link.queues.getBytes() > 0 || link.isRetiring && !link.hasSentGoodbye
 	if !hasBacklog && link.hasSentGoodbye && link.decoder.hasGoodbye {
 		link.close(nil)
 		return nil
@@ -116,22 +124,35 @@ func (link *connection) flushQueues() error {
 }
 
 // encodeFrames fills the socket's empty output with the next frames, if there are any.
-func (link *connection) encodeFrames() error {
-	buffer := &link.socket.output
-	if link.tls != nil {
-		buffer = &link.network.frameBuffer
-	}
-	frames := link.queues.appendFrames((*buffer)[:0], link.network.sendTimestamp)
+func (link *connection) encodeFrames() (hasFrames bool, err error) {
+	frames := link.queues.appendFrames(link.network.frameBuffer[:0], link.network.sendTimestamp)
 	if link.isRetiring && !link.hasSentGoodbye && link.queues.getBytes() == 0 {
 		link.hasSentGoodbye = true
 		frames = appendFrameHeader(frames, frameGoodbye, 0, link.network.sendTimestamp)
 	}
-	*buffer = frames
-	if link.tls == nil || len(frames) == 0 {
-		return nil
+	if link.network.frameBuffer = frames; len(frames) > 0 {
+		_, err = link.stream.Write(frames)
 	}
-	_, err := link.tls.Write(frames)
-	return err
+	return len(frames) > 0, err
+}
+
+// checkAcknowledgements closes a connection whose packets the peer's kernel does not acknowledge. A new one
+// recovers from a partition sooner than TCP's exponential backoff does. TCP_USER_TIMEOUT would also close
+// the connection to a process that merely does not read.
+func (link *connection) checkAcknowledgements() {
+	if link.hasReceived {
+		link.hasReceived = false
+		return
+	}
+	info, err := unix.GetsockoptTCPInfo(link.socket.GetDescriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		link.close(err)
+		return
+	}
+	silence := time.Duration(info.Last_ack_recv) * time.Millisecond
+	if silence >= unacknowledgedTimeout && max(info.Retransmits, info.Probes) >= minUnacknowledgedCount {
+		link.close(fmt.Errorf("peer has acknowledged no packet for %s", silence))
+	}
 }
 
 func (link *connection) retire() {
@@ -149,7 +170,7 @@ func (link *connection) close(cause error) {
 	}
 	link.isClosed = true
 	link.watch.Close()
-	link.socket.closeDescriptor()
+	link.socket.CloseDescriptor()
 	delete(link.network.connections, link)
 	if link.owner.active == link {
 		link.owner.active = nil

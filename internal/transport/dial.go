@@ -67,7 +67,7 @@ func (network *TCP) postHandshake(result *handshake, done func(error)) {
 		if _, isOpen := network.unadopted.LoadAndDelete(result); isOpen {
 			err := network.adoptConnection(result)
 			if err != nil {
-				result.socket.closeDescriptor()
+				result.socket.CloseDescriptor()
 			}
 			done(err)
 		}
@@ -101,7 +101,7 @@ func (network *TCP) adoptConnection(result *handshake) error {
 	link.tls, _ = result.stream.(*tls.Conn)
 	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage}
 	var err error
-	if link.watch, err = network.options.Loop.Watch(result.socket.descriptor, link.handleReady); err != nil {
+	if link.watch, err = network.options.Loop.Watch(result.socket.GetDescriptor(), link.handleReady); err != nil {
 		return err
 	}
 	network.connections[link] = struct{}{}

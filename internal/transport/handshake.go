@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/wilvane/tidemark/internal/env/osenv"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -40,7 +41,7 @@ type hello struct {
 
 // handshake is a connection whose peer has been identified.
 type handshake struct {
-	socket  *socket
+	socket  *osenv.Socket
 	stream  io.ReadWriter // The socket, or TLS on top of it.
 	peer    hello
 	address string
@@ -101,10 +102,10 @@ func (network *TCP) acceptPeer(connection net.Conn) (*handshake, error) {
 // runHandshake runs exchange under a timeout, and takes ownership of connection.
 func (network *TCP) runHandshake(connection net.Conn, exchange func(*handshake) error) (*handshake, error) {
 	lifetime, cancel := context.WithTimeout(network.lifetime, handshakeTimeout)
-	defer cancel() // This also closes connection, whose descriptor detach has duplicated by then.
+	defer cancel() // This also closes connection, whose descriptor Detach has duplicated by then.
 	context.AfterFunc(lifetime, func() { _ = connection.Close() })
 
-	result := &handshake{socket: &socket{Conn: connection}, startTime: network.options.Loop.GetMonotonicTime()}
+	result := &handshake{socket: &osenv.Socket{Conn: connection}, startTime: network.options.Loop.GetMonotonicTime()}
 	result.stream = result.socket
 	if err := exchange(result); err != nil {
 		if lifetime.Err() != nil {
@@ -112,7 +113,7 @@ func (network *TCP) runHandshake(connection net.Conn, exchange func(*handshake) 
 		}
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	return result, result.socket.detach()
+	return result, result.socket.Detach()
 }
 
 // exchangeHellos sends before it checks, so that both sides can report a mismatch.

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
+
+	"github.com/wilvane/tidemark/internal/env/osenv"
 )
 
 const (
@@ -93,7 +95,7 @@ func peekFirstByte(connection net.Conn) (byte, error) {
 func limitUnsentBytes(connection net.Conn) {
 	if rawConnection, err := connection.(syscall.Conn).SyscallConn(); err == nil {
 		_ = rawConnection.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentKernelBytes)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, osenv.MaxUnsentKernelBytes)
 		})
 	}
 }

@@ -123,6 +123,7 @@ func NewTCP(options TCPOptions) *TCP {
 	network.lifetime, network.cancel = context.WithCancel(context.Background())
 	network.goroutines.Go(network.acceptConnections)
 	network.sweepConnections()
+	network.checkAcknowledgements()
 	return network
 }
 
@@ -136,7 +137,7 @@ func (network *TCP) Close() {
 	}
 	for result := range network.unadopted.Range {
 		network.unadopted.Delete(result)
-		result.(*handshake).socket.closeDescriptor()
+		result.(*handshake).socket.CloseDescriptor()
 	}
 }
 
@@ -304,6 +305,15 @@ func (network *TCP) sweepConnections() {
 		}
 	}
 	network.options.Loop.Schedule(network.options.IdleTimeout/sweepsPerIdleTimeout, network.sweepConnections)
+}
+
+func (network *TCP) checkAcknowledgements() {
+	for link := range network.connections {
+		link.checkAcknowledgements()
+	}
+	if loop := network.options.Loop; network.lifetime.Err() == nil {
+		loop.Schedule(env.GetAlignedDelay(loop.GetWallTime(), acknowledgementCheckInterval), network.checkAcknowledgements)
+	}
 }
 
 func (network *TCP) reportDisconnect(state *peer, cause error) {

@@ -34,6 +34,9 @@ type Loop struct {
 	stopped    chan struct{}
 	// pacedInterval is zero unless the loop is paced.
 	pacedInterval atomic.Int64
+	// isFlushPending is set while a call of flush is certain to begin.
+	isFlushPending atomic.Bool
+	flush          func()
 
 	mutex     sync.Mutex
 	posted    []func()
@@ -58,7 +61,7 @@ func NewLoop() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{}), skippedPhase: env.PhaseCount}, nil
+	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{}), skippedPhase: env.PhaseCount, flush: func() {}}, nil
 }
 
 // SetCycleInterval sets the longest time between the starts of two paced cycles. Zero, the default,
@@ -89,6 +92,17 @@ func (loop *Loop) Post(callback func()) {
 	loop.mutex.Unlock()
 	if mustWake {
 		loop.poller.wake()
+	}
+}
+
+// SetFlush makes flush run at the end of every cycle. Only the loop may call it.
+func (loop *Loop) SetFlush(flush func()) { loop.flush = flush }
+
+// RequestFlush ensures a later call of the flush function. Within a cycle, that needs no further one.
+// It is safe for concurrent use.
+func (loop *Loop) RequestFlush() {
+	if !loop.isFlushPending.Load() && !loop.isFlushPending.Swap(true) {
+		loop.Post(func() {})
 	}
 }
 
@@ -189,6 +203,7 @@ func (loop *Loop) runCycle() {
 	loop.running, loop.posted, loop.isWaiting = loop.posted, loop.running[:0], false
 	loop.mutex.Unlock()
 
+	loop.isFlushPending.Store(true)
 	now := time.Now()
 	startTime, wallTime, timerLimit := now.Sub(loop.origin), time.Duration(now.UnixNano()), loop.timers.GetSequence()
 	switch {
@@ -212,6 +227,8 @@ func (loop *Loop) runCycle() {
 		callback()
 	}
 	loop.runDeferred()
+	loop.isFlushPending.Store(false)
+	loop.flush()
 	loop.stats.CycleCount++
 	duration := loop.GetMonotonicTime() - startTime
 	loop.stats.BusyTime += duration

@@ -16,16 +16,16 @@ const maxEventsPerCycle = 1024
 
 // Watch is a file descriptor that a loop waits for. Only the loop may use it.
 type Watch struct {
-	poller          *poller
-	descriptor      int
-	onReady         func(isReadable, isWritable bool)
-	isWriteInterest bool
+	poller     *poller
+	descriptor int
+	onReady    func(isReadable, isWritable bool)
+	events     uint32
 }
 
 // Watch calls onReady in each cycle in which descriptor is readable or has failed, until Close.
 // A call may be spurious. Only the loop may call it.
 func (loop *Loop) Watch(descriptor int, onReady func(isReadable, isWritable bool)) (*Watch, error) {
-	watch := &Watch{poller: loop.poller, descriptor: descriptor, onReady: onReady}
+	watch := &Watch{poller: loop.poller, descriptor: descriptor, onReady: onReady, events: unix.EPOLLIN}
 	if err := loop.poller.setInterest(unix.EPOLL_CTL_ADD, descriptor, unix.EPOLLIN); err != nil {
 		return nil, err
 	}
@@ -35,15 +35,23 @@ func (loop *Loop) Watch(descriptor int, onReady func(isReadable, isWritable bool
 
 // SetWriteInterest selects whether onReady is also called while the descriptor is writable.
 func (watch *Watch) SetWriteInterest(isInterested bool) error {
-	if watch.isWriteInterest == isInterested {
+	return watch.setEvent(unix.EPOLLOUT, isInterested)
+}
+
+// SetReadInterest selects whether onReady is called while the descriptor is readable. A failure is always reported.
+func (watch *Watch) SetReadInterest(isInterested bool) error {
+	return watch.setEvent(unix.EPOLLIN, isInterested)
+}
+
+// HasReadInterest returns the last argument of SetReadInterest, initially true.
+func (watch *Watch) HasReadInterest() bool { return watch.events&unix.EPOLLIN != 0 }
+
+func (watch *Watch) setEvent(event uint32, isInterested bool) error {
+	if (watch.events&event != 0) == isInterested {
 		return nil
 	}
-	watch.isWriteInterest = isInterested
-	events := uint32(unix.EPOLLIN)
-	if isInterested {
-		events |= unix.EPOLLOUT
-	}
-	return watch.poller.setInterest(unix.EPOLL_CTL_MOD, watch.descriptor, events)
+	watch.events ^= event
+	return watch.poller.setInterest(unix.EPOLL_CTL_MOD, watch.descriptor, watch.events)
 }
 
 // Close ends the watch. The caller closes the descriptor afterwards.

@@ -85,30 +85,10 @@ func startPartialMessage(t *testing.T, server *Server, connection *framed.Connec
 	require.Eventually(t, func() bool { return len(server.inbound.slots) == 1 }, time.Minute, time.Millisecond)
 }
 
-// deadlineIgnorer ignores the read deadlines that lie in the future.
-type deadlineIgnorer struct{ net.Conn }
-
-func (connection deadlineIgnorer) SetReadDeadline(deadline time.Time) error {
-	if deadline.After(time.Now()) {
-		return nil
-	}
-	return connection.Conn.SetReadDeadline(deadline)
-}
-
 func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
 	server, connect := startFramedTest(t)
-	// The timeout of the whole message never ends this connection.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	stalled, err := connect()
 	require.NoError(t, err)
-	defer listener.Close()
-	clientSocket, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer clientSocket.Close()
-	serverSocket, err := listener.Accept()
-	require.NoError(t, err)
-	go server.serveFramed(t.Context(), deadlineIgnorer{serverSocket})
-	stalled := framed.NewConnection(clientSocket)
-	require.NoError(t, stalled.ReadGreeting())
 	startPartialMessage(t, server, stalled, pb.MaxMessageBytes, 3*minSlotBytes/2)
 
 	// A pause is harmless while nobody waits.
@@ -117,7 +97,7 @@ func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
 
 	other, err := connect()
 	require.NoError(t, err)
-	require.NoError(t, other.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, other.SetDeadline(time.Now().Add(2*largeReceiveTimeout))) // The timeout of the stalled message is longer.
 	require.NoError(t, exchangeWrite(other, pb.MaxValueBytes))
 	_, err = stalled.ReadLength()
 	require.Error(t, err)
