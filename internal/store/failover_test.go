@@ -11,6 +11,8 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -41,10 +43,102 @@ func (cluster *testCluster) measureWriteGap(injectFault func()) time.Duration {
 	return acknowledgedTime - faultTime
 }
 
-// TestLeaderFailureUnderLoad gives the nodes different clocks, so that they detect a failure at different times.
+// requireWriteGap runs measure on new clusters. Their nodes have different clocks, and so detect a failure at different times.
+func requireWriteGap(t *testing.T, trialCount int, limit time.Duration, measure func(cluster *testCluster, trial int) time.Duration) {
+	var longestGap, totalGap time.Duration
+	for trial := range trialCount {
+		cluster := startTestClusterWithMemory(t, 5, 64<<20)
+		random := simenv.NewWorld(uint64(trial)).GetRandom()
+		for _, node := range cluster.nodes {
+			node.process.SetClockOffset(time.Duration(random.Int64N(int64(liveness.HeartbeatInterval))))
+		}
+		cluster.world.RunFor(time.Duration(random.Int64N(int64(liveness.HeartbeatInterval))))
+		gap := measure(cluster, trial)
+		longestGap, totalGap = max(longestGap, gap), totalGap+gap
+	}
+	t.Logf("mean %v, longest %v", (totalGap / time.Duration(trialCount)).Round(time.Millisecond), longestGap.Round(time.Millisecond))
+	require.Less(t, longestGap, limit)
+}
+
+// nodeFault makes a node fail, and returns the function that brings it back.
+type nodeFault struct {
+	name   string
+	inject func(cluster *testCluster, node *testNode) (repair func())
+}
+
+var nodeFaults = []nodeFault{
+	{"killed", func(cluster *testCluster, node *testNode) func() {
+		node.kill()
+		return func() { cluster.startNode(node) }
+	}},
+	{"paused", func(_ *testCluster, node *testNode) func() {
+		node.process.Pause()
+		return node.process.Resume
+	}},
+	{"cut off", func(cluster *testCluster, node *testNode) func() {
+		setBlocked := func(isBlocked bool) {
+			for _, peer := range cluster.nodes {
+				cluster.world.SetBlocked(node.id, peer.id, isBlocked && peer != node)
+				cluster.world.SetBlocked(peer.id, node.id, isBlocked && peer != node)
+			}
+		}
+		setBlocked(true)
+		return func() { setBlocked(false) }
+	}},
+}
+
+func TestTwoNodesFailAndReturnUnderLoad(t *testing.T) {
+	for _, leaderFault := range nodeFaults {
+		for _, followerFault := range nodeFaults {
+			t.Run(leaderFault.name+", "+followerFault.name, func(t *testing.T) {
+				requireWriteGap(t, 4, 600*time.Millisecond, func(cluster *testCluster, trial int) time.Duration {
+					leader, follower := cluster.waitForLeader(), cluster.listFollowers()[trial%4]
+					var repairLeader, repairFollower func()
+					gap := cluster.measureWriteGap(func() {
+						repairLeader, repairFollower = leaderFault.inject(cluster, leader), followerFault.inject(cluster, follower)
+					})
+					cluster.world.RunFor(time.Second)
+					repairLeader()
+					repairFollower()
+					for range 100 {
+						startTime := cluster.world.GetMonotonicTime()
+						cluster.put("key", "value")
+						require.Less(t, cluster.world.GetMonotonicTime()-startTime, 150*time.Millisecond)
+						cluster.world.RunFor(10 * time.Millisecond)
+					}
+					require.True(t, leader.isVerified() && follower.isVerified())
+					return gap
+				})
+			})
+		}
+	}
+}
+
+// Neither a stall of all nodes nor many failed campaigns may leave a long timeout behind.
+func TestElectionFinishesSoonAfterItBecomesPossible(t *testing.T) {
+	for _, lostType := range []raft.MessageType{raft.PreVote, raft.Vote, raft.VoteResponse} {
+		t.Run(lostType.String(), func(t *testing.T) {
+			requireWriteGap(t, 8, 2*time.Second, func(cluster *testCluster, trial int) time.Duration {
+				for _, node := range cluster.nodes {
+					cluster.stall(node, 5*time.Second)
+				}
+				cluster.world.RunFor(7 * time.Second)
+				cluster.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+					message, _ := replica.DecodeMessage(payload)
+					return channel != transport.ChannelReplica || message.Raft.Type != lostType
+				})
+				cluster.waitForLeader().kill()
+				cluster.world.RunFor(time.Duration(trial) * 3 * time.Second)
+				require.Nil(t, cluster.findLeader(testShardID))
+				return cluster.measureWriteGap(func() { cluster.world.SetFilter(nil) })
+			})
+		})
+	}
+}
+
 func TestLeaderFailureUnderLoad(t *testing.T) {
-	blockMessages := func(isInbound bool) func(*testCluster, *testNode, *testNode) {
-		return func(cluster *testCluster, leader, _ *testNode) {
+	blockMessages := func(isInbound bool) func(*testCluster, *testNode) {
+		return func(cluster *testCluster, leader *testNode) {
 			for _, node := range cluster.listFollowers() {
 				cluster.world.SetBlocked(node.id, leader.id, isInbound)
 				cluster.world.SetBlocked(leader.id, node.id, !isInbound)
@@ -52,32 +146,19 @@ func TestLeaderFailureUnderLoad(t *testing.T) {
 		}
 	}
 	for name, testCase := range map[string]struct {
-		injectFault func(cluster *testCluster, leader, other *testNode)
+		injectFault func(cluster *testCluster, leader *testNode)
 		limit       time.Duration
 	}{
-		"kill":           {func(_ *testCluster, leader, _ *testNode) { leader.kill() }, 100 * time.Millisecond},
-		"pause":          {func(_ *testCluster, leader, _ *testNode) { leader.process.Pause() }, 650 * time.Millisecond},
-		"cannot send":    {blockMessages(false), 650 * time.Millisecond},
-		"cannot receive": {blockMessages(true), 650 * time.Millisecond},
-		"stalled disk":   {func(_ *testCluster, leader, _ *testNode) { leader.process.SetStalled(env.TaskLog, true) }, 450 * time.Millisecond},
-		"two paused":     {func(_ *testCluster, leader, other *testNode) { leader.process.Pause(); other.process.Pause() }, 650 * time.Millisecond},
+		"kill":           {func(_ *testCluster, leader *testNode) { leader.kill() }, 100 * time.Millisecond},
+		"pause":          {func(_ *testCluster, leader *testNode) { leader.process.Pause() }, 500 * time.Millisecond},
+		"cannot send":    {blockMessages(false), 500 * time.Millisecond},
+		"cannot receive": {blockMessages(true), 500 * time.Millisecond},
+		"stalled disk":   {func(_ *testCluster, leader *testNode) { leader.process.SetStalled(env.TaskLog, true) }, 450 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const trialCount = 40
-			var longestGap, totalGap time.Duration
-			for trial := range trialCount {
-				cluster := startTestClusterWithMemory(t, 5, 64<<20)
-				random := simenv.NewWorld(uint64(trial)).GetRandom()
-				for _, node := range cluster.nodes {
-					node.process.SetClockOffset(time.Duration(random.Int64N(int64(liveness.HeartbeatInterval))))
-				}
-				cluster.world.RunFor(time.Duration(random.Int64N(int64(liveness.HeartbeatInterval))))
-				leader, other := cluster.waitForLeader(), cluster.listFollowers()[trial%4]
-				gap := cluster.measureWriteGap(func() { testCase.injectFault(cluster, leader, other) })
-				longestGap, totalGap = max(longestGap, gap), totalGap+gap
-			}
-			t.Logf("mean %v, longest %v", (totalGap / trialCount).Round(time.Millisecond), longestGap.Round(time.Millisecond))
-			require.Less(t, longestGap, testCase.limit)
+			requireWriteGap(t, 40, testCase.limit, func(cluster *testCluster, _ int) time.Duration {
+				return cluster.measureWriteGap(func() { testCase.injectFault(cluster, cluster.waitForLeader()) })
+			})
 		})
 	}
 }
@@ -123,8 +204,7 @@ func TestCampaignDoesNotReadTheBacklog(t *testing.T) {
 	require.Greater(t, countReads(), previousCount, "the backlog must exceed the entry cache")
 }
 
-// A stall of all nodes lengthens the backoff to tens of seconds. The only electable voter campaigns
-// while the others do not answer.
+// After a stall of all nodes, the only electable voter campaigns while the others do not answer.
 func TestVotersThatReturnDoNotWaitForTheNextCampaign(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	for _, node := range cluster.nodes {

@@ -11,7 +11,6 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/replica"
-	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -19,7 +18,6 @@ import (
 const (
 	// childCampaignDelay leaves the first election of a split's child to the parent's leader.
 	childCampaignDelay = 300 * time.Millisecond
-	maxEarlyVoteCount  = 1024
 )
 
 // openReplica reserves the machine's span and opens its replica, which is not yet started.
@@ -61,10 +59,6 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
 		store.startReplica(local, incarnation, campaignDelay)
-		if vote, isFound := store.earlyVotes[local.id]; isFound {
-			delete(store.earlyVotes, local.id)
-			store.deliverMessage(&vote)
-		}
 	}
 }
 
@@ -168,12 +162,6 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	local := store.shardsByID[message.Shard]
 	switch {
 	case local == nil:
-		if message.Raft.Type == raft.PreVote {
-			if len(store.earlyVotes) >= maxEarlyVoteCount {
-				clear(store.earlyVotes)
-			}
-			store.earlyVotes[message.Shard] = *message
-		}
 	case local.replica != nil && local.replicaID == message.To:
 		local.replica.HandleMessage(message)
 		return

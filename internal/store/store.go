@@ -78,8 +78,6 @@ type Store struct {
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
 	loss       lossRecord
-	// earlyVotes holds the last vote request for a shard that a lagging split may be about to create.
-	earlyVotes map[identity.ShardID]replica.Message
 
 	// checkNewReplica may be nil.
 	checkNewReplica func(identity.ShardID, pb.ReplicaRole) error
@@ -120,7 +118,6 @@ func Open(options Options) (*Store, error) {
 	store := &Store{
 		options:    options,
 		shardsByID: make(map[identity.ShardID]*localShard),
-		earlyVotes: make(map[identity.ShardID]replica.Message),
 		incoming:   make(map[identity.ShardID]*incomingSnapshot),
 	}
 	if err := store.loss.loadFile(options.FS, options.DataDirectory); err != nil {
