@@ -27,15 +27,16 @@ type call struct {
 	done   func(*pb.Response, error)
 	// preferred, if not nil, is the node for a GetTimestamp until an attempt fails.
 	preferred *connection
+	// probe is set if the call is a probe, which has one attempt and does not count as pending.
+	probe *routing.Probe
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
 	// isDirect is the flag of the current attempt.
-	isDirect     bool
-	timeoutCount uint8
-	id           writeID
-	cutoff       Timestamp
-	retry        routing.Call
-	startTime    time.Duration
+	isDirect  bool
+	id        writeID
+	cutoff    Timestamp
+	retry     routing.Call
+	startTime time.Duration
 	// attemptTime is when the current attempt began or, for a delayed call, when the next one is due.
 	attemptTime time.Duration
 }
@@ -51,6 +52,9 @@ func (client *Client) newCall(ctx context.Context, request *pb.Request, span key
 		client.releasePending(size)
 		return nil, newError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "client has %d pending calls of %d bytes; MaxPendingCalls is %d and MaxPendingBytes is %d",
 			callCount, byteCount, client.options.MaxPendingCalls, client.options.MaxPendingBytes)
+	}
+	if callCount == 1 && client.monitor.isIdle.Load() {
+		notifyChannel(client.monitor.wake)
 	}
 	payload := make([]byte, size, size+len(span.Start)+len(span.End))
 	_, _ = request.MarshalToSizedBufferVT(payload) // It cannot fail on a buffer of its size.
@@ -124,7 +128,11 @@ func (call *call) selectConnection() (selected *connection, isDirect bool) {
 	client := call.client
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
-	node, isDirect := call.retry.SelectTarget(call.findSegment(), call, call.attemptTime-call.startTime)
+	segment := call.findSegment()
+	node, isDirect := call.retry.SelectTarget(segment, call)
+	if leader := identity.NodeID(segment.Route.GetLeaderNodeId()); node != leader && call.IsBypassed(leader) {
+		client.connections[leader].bypassedSegment.Store(new(segment))
+	}
 	if call.preferred.isUp() && call.retry.GetLastFailure() == nil {
 		return call.preferred, false
 	}
@@ -140,16 +148,28 @@ func (call *call) GetSilence(node identity.NodeID) (silence time.Duration, isUp 
 	return connection.getSilence(call.attemptTime), true
 }
 
-// FindResponsiveNode implements routing.Connections. The caller holds routeMutex.
+// IsBypassed implements routing.Connections. The caller holds routeMutex.
+func (call *call) IsBypassed(node identity.NodeID) bool {
+	connection := call.client.connections[node]
+	return connection != nil && connection.isBypassed.Load()
+}
+
+// FindResponsiveNode implements routing.ClientConnections. The caller holds routeMutex.
 func (call *call) FindResponsiveNode() identity.NodeID {
-	if connection := call.client.findResponsiveConnection(nil, 0); connection != nil {
-		return connection.node
+	for node, connection := range call.client.connections {
+		if connection.isResponsive(call.attemptTime) {
+			return node
+		}
 	}
 	return 0
 }
 
 // handleResponse does not retain response, nor does call.done.
 func (call *call) handleResponse(response *pb.Response) {
+	if call.probe != nil {
+		call.client.monitor.finishProbe(call.probe, response)
+		return
+	}
 	if failure := call.retry.ReadResponse(response); failure != nil {
 		call.client.updateRoutes(failure.Routes)
 		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
@@ -163,6 +183,10 @@ func (call *call) handleResponse(response *pb.Response) {
 
 // handleFailure retries or ends the call after a failed attempt.
 func (call *call) handleFailure(failure *pb.Error) {
+	if call.probe != nil {
+		call.client.monitor.finishProbe(call.probe, nil)
+		return
+	}
 	isRetryable, needsNewID := call.retry.HandleFailure(failure)
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
@@ -180,7 +204,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 	if backoff == 0 {
 		call.dispatch()
 	} else {
-		call.client.monitor.delay(call)
+		call.client.monitor.scheduleRetry(call)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 func TestConcurrentWritesGetTheirOwnResultsAcrossElections(t *testing.T) {
@@ -76,7 +77,7 @@ func TestCutoffDoesNotWaitForAPausedLeader(t *testing.T) {
 		return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
 	})
 	// The call ends before any attempt times out, so only the second request can answer it.
-	cutoff, err := cluster.dial(t, Options{Timeout: attemptTimeout}).GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
+	cutoff, err := cluster.dial(t, Options{Timeout: routing.AttemptTimeout}).GetTimestamp(t.Context(), NewPrefixSpan([]byte("a")))
 	require.NoError(t, err)
 	require.EqualValues(t, testTimestamp, cutoff)
 }
@@ -127,23 +128,37 @@ func TestRefusedBacklogReturnsToTheSameLeader(t *testing.T) {
 	require.Less(t, cluster.followerRefusalCount, callCount/2)
 }
 
-func TestSilentFollowerIsPolledRarely(t *testing.T) {
+func TestSilentFollowerIsProbedOnce(t *testing.T) {
 	cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response { return nil })
 	cluster.silentNode = 2
 	client := cluster.dial(t, Options{})
-	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), failedPollLifetime)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	require.ErrorIs(t, <-startPut(ctx, client), context.DeadlineExceeded)
 	cluster.mutex.Lock()
 	defer cluster.mutex.Unlock()
-	require.LessOrEqual(t, cluster.silentPollCount, 1+uint32(time.Since(startTime)/failedPollLifetime))
+	require.LessOrEqual(t, cluster.silentPollCount, uint32(1))
 }
 
 func TestUnreachableLeaderIsReachedByForwarding(t *testing.T) {
 	cluster := startScriptedCluster(t, acknowledgeWrite)
 	cluster.servers[1].Stop()
 	require.NoError(t, <-startPut(t.Context(), cluster.dial(t, Options{})))
+}
+
+func TestSilentLeaderIsReachedByForwardingWithoutASecondDirectAttempt(t *testing.T) {
+	cluster := startScriptedCluster(t, func(node uint32, request *pb.Request) *pb.Response {
+		if node == 1 {
+			return nil
+		}
+		return acknowledgeWrite(node, request)
+	})
+	cluster.silentNode = 1
+	client := cluster.dial(t, Options{})
+	for range 10 {
+		require.NoError(t, <-startPut(t.Context(), client))
+	}
+	require.Len(t, cluster.waitForWrites(t, 10), 11)
 }
 
 func TestErrorsTellWhetherAWriteMayHaveBeenApplied(t *testing.T) {

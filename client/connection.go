@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,6 @@ const (
 	maxBatchInterval   = 20 * time.Millisecond
 
 	minReconnectDelay = 25 * time.Millisecond
-	maxReconnectDelay = 500 * time.Millisecond
 )
 
 var (
@@ -61,8 +61,9 @@ type connection struct {
 	hasConnected atomic.Bool
 	// waitingSince is when the first request after the last response was queued, or zero.
 	waitingSince atomic.Int64
-	// failedPollTime is when a poll for a route last got no answer in time, or zero.
-	failedPollTime atomic.Int64
+	// isBypassed mirrors the prober. bypassedSegment is that of a call that went around the node since the last sweep.
+	isBypassed      atomic.Bool
+	bypassedSegment atomic.Pointer[routing.Segment]
 	// batchInterval is the pause after a small batch that the node last asked for.
 	batchInterval atomic.Int64
 
@@ -70,8 +71,7 @@ type connection struct {
 	mutex     sync.Mutex
 	isStarted bool
 	downCause error
-	// channel and endSession are those of the current session, or nil.
-	channel    *grpc.ClientConn
+	// endSession is that of the current session, or nil.
 	endSession context.CancelCauseFunc
 	pending    pendingCalls
 	// takenCalls is reused by takeAttempts.
@@ -117,19 +117,9 @@ func (connection *connection) isConnected() bool {
 	return connection.isUp() && connection.hasConnected.Load()
 }
 
-// isResponsive reports whether the node is up and has not been silent for stallTimeout.
+// isResponsive reports whether the node is up and has not been silent for routing.StallTimeout.
 func (connection *connection) isResponsive(now time.Duration) bool {
-	return connection.isUp() && connection.getSilence(now) < stallTimeout
-}
-
-// answersPolls reports whether the node is responsive, and has left no recent poll unanswered. A node
-// that owes the client no response is not known to be silent in any other way.
-func (connection *connection) answersPolls(now time.Duration) bool {
-	if !connection.isResponsive(now) {
-		return false
-	}
-	failedTime := time.Duration(connection.failedPollTime.Load())
-	return failedTime == 0 || now-failedTime >= failedPollLifetime
+	return connection.isUp() && connection.getSilence(now) < routing.StallTimeout
 }
 
 // getSilence returns how long the node has owed a response without sending any.
@@ -158,16 +148,6 @@ func (connection *connection) close() {
 	connection.cancel()
 }
 
-// getChannel returns the current session's channel, or nil. It starts the first session.
-func (connection *connection) getChannel() *grpc.ClientConn {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	if connection.start() != nil {
-		return nil
-	}
-	return connection.channel
-}
-
 // enqueue takes ownership of call, unless it returns an error.
 func (connection *connection) enqueue(call *call) error {
 	connection.mutex.Lock()
@@ -177,16 +157,17 @@ func (connection *connection) enqueue(call *call) error {
 	}
 	// A silent node is not overloaded but failing, and its calls move to the next leader.
 	now, overloadEndTime := call.attemptTime, &connection.client.overloadEndTime
-	if connection.pending.isCongested(now, int64(now) < overloadEndTime.Load()) && call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
+	if call.probe == nil && connection.pending.isCongested(now, int64(now) < overloadEndTime.Load()) &&
+		call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
 		overloadEndTime.Store(int64(now + overloadLifetime))
 		connection.mutex.Unlock()
 		return errCongested
 	}
-	isFirst := connection.pending.getUnsentCount() == 0
+	isFirst := connection.pending.getUnsentCount() == 0 || call.probe != nil
 	connection.pending.addCall(call)
 	connection.mutex.Unlock()
 	if isFirst {
-		signal(connection.wake)
+		notifyChannel(connection.wake)
 	}
 	return nil
 }
@@ -197,15 +178,15 @@ type withdrawnCall struct {
 	failure *pb.Error
 }
 
-// withdraw removes the pending calls for which getCause, which runs under mutex, returns an error.
+// removePendingCalls removes the pending calls for which getCause, which runs under mutex, returns an error.
 // It releases mutex often, because under overload a node has many pending calls.
-func (connection *connection) withdraw(getCause func(*call) error) (withdrawn []withdrawnCall) {
+func (connection *connection) removePendingCalls(getCause func(*call) error) (withdrawn []withdrawnCall) {
 	// A yield can take a millisecond in a busy process.
 	const callsPerLock = 4096
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
 	pending := &connection.pending
-	for _, queue := range [...]*callQueue{&pending.sent, &pending.retries, &pending.firstAttempts} {
+	for _, queue := range [...]*callQueue{&pending.sent, &pending.probes, &pending.retries, &pending.firstAttempts} {
 		isSent := queue == &pending.sent
 		var lastCause error
 		var failure *pb.Error
@@ -248,7 +229,7 @@ func (connection *connection) sortRetries() {
 // resumeSender is called, under mutex, when the window may have moved.
 func (connection *connection) resumeSender() {
 	if connection.pending.getUnsentCount() > 0 {
-		signal(connection.wake)
+		notifyChannel(connection.wake)
 	}
 }
 
@@ -270,14 +251,14 @@ func (connection *connection) setDownCause(cause error) {
 }
 
 func (connection *connection) run() {
-	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+	for delay := minReconnectDelay; ; delay = min(2*delay, routing.MaxBackoff) {
 		startTime := connection.client.getTime()
 		cause := connection.runSession()
 		if recipient.IsMismatch(cause) {
 			connection.client.sharedAddresses.Store(connection.address, nil)
 		}
 		connection.setDownCause(cause)
-		for _, withdrawn := range connection.withdraw(func(*call) error { return cause }) {
+		for _, withdrawn := range connection.removePendingCalls(func(*call) error { return cause }) {
 			if isDenied(cause) {
 				withdrawn.call.retry.RecordFailure(withdrawn.failure)
 				withdrawn.failure = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%s", withdrawn.failure.Message)
@@ -290,29 +271,24 @@ func (connection *connection) run() {
 		select {
 		case <-connection.lifetime.Done():
 			return
-		case <-time.After(delay):
+		case <-time.After(routing.AddJitter(delay, rand.Float64())):
 		}
 	}
 }
 
 // runSession connects, and exchanges batches until the stream fails. It returns the cause.
 func (connection *connection) runSession() error {
-	channel, err := connection.client.newChannel(connection.address)
-	if err != nil {
-		return err
-	}
 	var sender sync.WaitGroup
 	ctx, cancel := context.WithCancelCause(connection.lifetime)
 	defer func() {
 		cancel(nil)
 		sender.Wait()
-		_ = channel.Close() // It fails only if the channel is closed already.
 	}()
 	connection.mutex.Lock()
-	connection.channel, connection.endSession = channel, cancel
+	connection.endSession = cancel
 	connection.mutex.Unlock()
 	connection.waitingSince.Store(int64(connection.client.getTime()))
-	stream, err := connection.openTransport(ctx, channel)
+	stream, err := connection.openTransport(ctx)
 	if err == nil {
 		connection.setDownCause(nil)
 		connection.hasConnected.Store(true)
@@ -407,8 +383,8 @@ func (connection *connection) receiveBatches(stream streamTransport) error {
 	}
 }
 
-// signal wakes the receiver of a channel with capacity 1.
-func signal(channel chan<- struct{}) {
+// notifyChannel wakes the receiver of a channel with capacity 1.
+func notifyChannel(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -48,13 +48,18 @@ type pendingCalls struct {
 	sent callQueue
 	// Retries are sent before first attempts. Otherwise each would wait for the whole backlog again.
 	retries, firstAttempts callQueue
-	window                 sendWindow
+	// probes are sent first. They do not wait for the window, nor move it past an unanswered call.
+	probes callQueue
+	window sendWindow
 }
 
 func (pending *pendingCalls) addCall(added *call) {
-	if added.retry.GetLastFailure() != nil {
+	switch {
+	case added.probe != nil:
+		pending.probes.addCall(added)
+	case added.retry.GetLastFailure() != nil:
 		pending.retries.addCall(added)
-	} else {
+	default:
 		pending.firstAttempts.addCall(added)
 	}
 }
@@ -74,8 +79,8 @@ func (pending *pendingCalls) getUnsentCount() int {
 // removeSent removes and returns the call with tag, or nil.
 func (pending *pendingCalls) removeSent(tag uint64) *call {
 	removed := pending.sent.removeCall(tag)
-	if removed != nil {
-		pending.window.startTag = max(pending.window.startTag, tag+1)
+	if removed != nil && (removed.probe == nil || len(pending.sent.calls) == 0) {
+		pending.window.startTag = max(pending.window.startTag, tag+1, pending.sent.firstIndex)
 	}
 	return removed
 }
@@ -83,14 +88,14 @@ func (pending *pendingCalls) removeSent(tag uint64) *call {
 // takeUnsent appends the calls of one message to calls, and returns an upper bound of their encoded
 // size. They get the highest tags, in order.
 func (pending *pendingCalls) takeUnsent(calls []*call) (taken []*call, size int) {
-	for _, queue := range [...]*callQueue{&pending.retries, &pending.firstAttempts} {
+	for _, queue := range [...]*callQueue{&pending.probes, &pending.retries, &pending.firstAttempts} {
 		endTag := pending.window.getEndTag()
 		if queue == &pending.retries {
 			endTag = min(endTag, pending.window.startTag+retryWindowSize)
 		}
 		for len(queue.calls) > 0 {
 			attemptSize := len(queue.calls[0].payload) + maxAttemptOverheadBytes
-			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag {
+			if (size > 0 && size+attemptSize > maxMessageBytes) || pending.sent.getEndIndex() >= endTag && queue != &pending.probes {
 				return calls, size
 			}
 			next := queue.removeCall(queue.firstIndex)

@@ -123,7 +123,7 @@ func (client *Client) installRoutes(response *pb.GetRoutesResponse, address stri
 	maps.DeleteFunc(client.connections, func(node identity.NodeID, connection *connection) bool {
 		current, isListed := addresses[node]
 		hasMoved, hasLeft := isListed && current != connection.address, !isListed && isComplete
-		isRemoved := (hasMoved || hasLeft) && !connection.isUp() || hasLeft && connection.isUnused()
+		isRemoved := (hasMoved || hasLeft) && !connection.isUp() || hasLeft && (connection.isUnused() || connection.isBypassed.Load())
 		if isRemoved {
 			removed = append(removed, connection)
 		}
@@ -158,7 +158,7 @@ func (client *Client) updateRoutes(routes []*pb.Route) {
 func (client *Client) mergeRoutes(routes []*pb.Route) {
 	if client.routes.UpdateAll(routes) {
 		client.routeVersion.Add(1)
-		signal(client.monitor.wake)
+		notifyChannel(client.monitor.wake)
 	}
 }
 
@@ -173,25 +173,4 @@ func (client *Client) listConnections() []*connection {
 	client.routeMutex.RLock()
 	defer client.routeMutex.RUnlock()
 	return slices.Collect(maps.Values(client.connections))
-}
-
-// findResponsiveConnection returns a random responsive node other than excluded, or nil. It
-// prefers the replicas of route, and among them those that answer polls. The caller holds routeMutex.
-func (client *Client) findResponsiveConnection(route *pb.Route, excluded identity.NodeID) *connection {
-	now := client.getTime()
-	replicas := route.GetShard().GetReplicas()
-	order := rand.Perm(len(replicas))
-	for _, isUsable := range [...]func(*connection, time.Duration) bool{(*connection).answersPolls, (*connection).isResponsive} {
-		for _, index := range order {
-			if node := replicas[index].GetNode(); node != excluded && isUsable(client.connections[node], now) {
-				return client.connections[node]
-			}
-		}
-	}
-	for node, connection := range client.connections {
-		if node != excluded && connection.isResponsive(now) {
-			return connection
-		}
-	}
-	return nil
 }

@@ -30,7 +30,7 @@ type scriptedCluster struct {
 	// script runs under mutex on the leader, and for requests that are not direct. It returns nil
 	// to leave a request unanswered.
 	script func(node uint32, request *pb.Request) *pb.Response
-	// silentNode answers no request for routes, and silentPollCount counts those.
+	// silentNode answers no request for routes, and silentPollCount counts those on its stream.
 	silentNode, silentPollCount uint32
 	followerRefusalCount        int
 	// writes holds the writes that reached script.
@@ -102,7 +102,6 @@ func (node *scriptedNode) GetRoutes(ctx context.Context, _ *pb.GetRoutesRequest)
 	cluster := node.cluster
 	cluster.mutex.Lock()
 	if node.id == cluster.silentNode {
-		cluster.silentPollCount++
 		cluster.mutex.Unlock()
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -138,6 +137,13 @@ func (node *scriptedNode) serve(request *pb.Request) *pb.Response {
 	defer cluster.mutex.Unlock()
 	if failure := request.Validate(); failure != nil {
 		return &pb.Response{Error: failure}
+	}
+	if request.GetRoute != nil {
+		if node.id == cluster.silentNode {
+			cluster.silentPollCount++
+			return nil
+		}
+		return &pb.Response{GetRoute: &pb.GetRouteResponse{Route: cluster.getRoutes()[0]}}
 	}
 	if request.Direct && node.id != cluster.leader {
 		cluster.followerRefusalCount++

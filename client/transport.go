@@ -23,11 +23,19 @@ type streamTransport interface {
 	receiveBatch(*receivedBatch) error
 }
 
-// openTransport returns a stream whose requests only the connection's own node serves. channel is that
-// of the node's other calls.
-func (connection *connection) openTransport(ctx context.Context, channel *grpc.ClientConn) (streamTransport, error) {
+// openTransport returns a stream whose requests only the connection's own node serves.
+func (connection *connection) openTransport(ctx context.Context) (streamTransport, error) {
 	client, address, expected := connection.client, connection.address, connection.getRecipient()
 	if client.options.UsesGRPCStream || len(client.options.DialOptions) > 0 {
+		channel, err := client.newChannel(address)
+		if err != nil {
+			return nil, err
+		}
+		sessionDone := ctx.Done()
+		client.goroutines.Go(func() {
+			<-sessionDone
+			_ = channel.Close() // It fails only if the channel is closed already.
+		})
 		ctx = expected.Attach(ctx)
 		if !connection.isUp() { // A stream reports its refusal only after the node has counted as up again.
 			if _, err := recipient.FetchClusterID(ctx, channel); err != nil {

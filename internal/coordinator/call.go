@@ -11,12 +11,6 @@ import (
 )
 
 const (
-	// attemptTimeout ends an attempt on a node that liveness does not watch. An attempt on a
-	// watched node fails when the node does, so slowness alone ends it only after watchedTimeout.
-	// Both double with each unanswered attempt, up to maxTimeoutDoublings times.
-	attemptTimeout      = 600 * time.Millisecond
-	watchedTimeout      = 2500 * time.Millisecond
-	maxTimeoutDoublings = 3
 	// maxCallCount limits the unanswered attempts on one node.
 	maxCallCount = 8192
 	// retrySpacing is the mean time between a node's retries when many wait. It bounds their rate
@@ -64,12 +58,7 @@ func (job *job) hasExpired(startTime time.Duration) bool {
 func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinatorpb.ShardRequest, timeout time.Duration,
 	done func(*coordinatorpb.ShardResponse),
 ) {
-	request.IsDirectory, request.Principal, request.Term = job.isDirectory, job.principal, route.GetTerm()
-	// The response has a route only if the term differs, and a route without a leader needs one.
-	if route.GetLeaderNodeId() == 0 {
-		request.Term = 0
-	}
-	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
+	job.addRoute(request, route)
 	job.coordinator.sendRequest(node, request, timeout, func(response *coordinatorpb.ShardResponse) {
 		if !job.isCancelled {
 			done(response)
@@ -77,32 +66,31 @@ func (job *job) send(node identity.NodeID, route *pb.Route, request *coordinator
 	})
 }
 
+// addRoute completes a request that is sent under route.
+func (job *job) addRoute(request *coordinatorpb.ShardRequest, route *pb.Route) {
+	request.IsDirectory, request.Principal, request.Term = job.isDirectory, job.principal, route.GetTerm()
+	// The response has a route only if the term differs, and a route without a leader needs one.
+	if route.GetLeaderNodeId() == 0 {
+		request.Term = 0
+	}
+	request.ShardId, request.Generation = route.GetShard().GetId(), route.GetShard().GetGeneration()
+}
+
 // sendRequest is job.send for a request that is complete.
 func (coordinator *Coordinator) sendRequest(node identity.NodeID, request *coordinatorpb.ShardRequest, timeout time.Duration,
 	done func(*coordinatorpb.ShardResponse),
 ) {
-	loop, calls := coordinator.options.Loop, coordinator.calls[node]
-	if calls.count >= maxCallCount && !request.IsDirectory {
+	loop, router := coordinator.options.Loop, coordinator.router
+	if router.GetRequestCount(node) >= maxCallCount && !request.IsDirectory {
 		loop.Post(func() {
 			done(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
 				"node %d has %d unanswered calls to node %d", coordinator.options.NodeID, maxCallCount, node)})
 		})
 		return
 	}
-	if calls.count++; calls.count == 1 {
-		calls.responseTime = loop.GetMonotonicTime()
-	}
-	coordinator.calls[node] = calls
+	router.BeginRequest(node)
 	shardMethod.Call(coordinator.options.Endpoint, node, request, timeout, func(response *coordinatorpb.ShardResponse, err error) {
-		calls := coordinator.calls[node]
-		if calls.count--; err == nil {
-			calls.responseTime = loop.GetMonotonicTime()
-		}
-		if coordinator.calls[node] = calls; calls.count == 0 {
-			delete(coordinator.calls, node)
-		}
-		if err != nil {
-			coordinator.recordCallFailure(node, err, loop.GetMonotonicTime()-calls.responseTime)
+		if router.EndRequest(node, err == nil); err != nil {
 			response = &coordinatorpb.ShardResponse{Error: routing.NewTransportError(node, err, rpc.MayHaveBeenDelivered(err))}
 		}
 		for _, routes := range [...][]*pb.Route{response.Routes, response.Error.GetRoutes()} {
@@ -128,9 +116,8 @@ type shardCall struct {
 	// done gets the successful response, or one with the final error.
 	done func(*coordinatorpb.ShardResponse)
 
-	retry         routing.Retry
-	startTime     time.Duration
-	doublingCount int
+	retry     routing.Retry
+	startTime time.Duration
 }
 
 // newKeyCall returns a call on the shard that holds key. buildRequest need not set Key.
@@ -169,21 +156,27 @@ func (call *shardCall) makeAttempt() {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
 	}
-	timeout, isWatched := attemptTimeout, call.job.coordinator.options.Liveness.IsWatched(node)
-	if isWatched {
-		timeout = watchedTimeout
-	}
-	if timeout <<= call.doublingCount; call.job.timeout != 0 {
-		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), attemptTimeout))
+	timeout := call.retry.GetAttemptTimeout()
+	if call.job.timeout != 0 {
+		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), routing.MaxBackoff))
 	}
 	if timeout += call.job.transferTime; isRelay {
 		request.Relay = &coordinatorpb.Relay{LeaderNodeId: segment.Route.LeaderNodeId, TimeoutNanoseconds: int64(timeout)}
 	}
-	if isWatched || call.replicaNode != 0 {
+	if call.replicaNode != 0 {
 		call.job.send(node, segment.Route, request, timeout, call.handleResponse)
-	} else {
-		call.sendUnwatched(node, segment.Route, request, timeout)
+		return
 	}
+	attempt := &routing.Attempt{
+		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: call.job.transferTime, Withdraw: call.handleFailure,
+	}
+	call.job.coordinator.router.Watch(attempt)
+	call.job.addRoute(request, segment.Route)
+	call.job.coordinator.sendRequest(node, request, timeout, func(response *coordinatorpb.ShardResponse) {
+		if attempt.Finish() && !call.job.isCancelled {
+			call.handleResponse(response)
+		}
+	})
 }
 
 func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {
@@ -191,13 +184,13 @@ func (call *shardCall) handleResponse(response *coordinatorpb.ShardResponse) {
 		call.done(response)
 		return
 	}
-	if response.Error.Code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
-		call.doublingCount = min(call.doublingCount+1, maxTimeoutDoublings)
-	}
 	call.handleFailure(response.Error)
 }
 
 func (call *shardCall) handleFailure(failure *pb.Error) {
+	if call.job.isCancelled {
+		return
+	}
 	job, route := call.job, call.findSegment().Route
 	if call.replicaNode != 0 && routing.IsRouteFailure(failure) && route != nil && route.Shard.FindReplica(call.replicaNode) == nil {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "replica_node_id is %d, but shard %d has its replicas on nodes %v",

@@ -75,17 +75,13 @@ type Coordinator struct {
 	sequencer    routing.Sequencer
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
-	// calls holds the unanswered attempts by node, and backoffCount the retries that wait.
-	calls        map[identity.NodeID]nodeCalls
+	router       *routing.Router
+	// backoffCount is the number of retries that wait.
 	backoffCount int
 	voterPolls   voterPollState
-	// isPolled holds the shards whose voters were polled within pollInterval.
-	isPolled map[identity.ShardID]bool
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable map[identity.ShardID]bool
-	// suspects holds the nodes whose last call failed, although liveness reports no failure.
-	suspects map[identity.NodeID]*suspect
-	stats    Stats
+	stats         Stats
 }
 
 // New returns a coordinator, which serves its peers and observes options.Store from then on.
@@ -94,15 +90,15 @@ func New(options Options) *Coordinator {
 		options:       options,
 		clientID:      max(options.Random.Uint64(), 1),
 		ledShards:     map[identity.ShardID]*ledShard{},
-		calls:         map[identity.NodeID]nodeCalls{},
-		isPolled:      map[identity.ShardID]bool{},
 		isUnavailable: map[identity.ShardID]bool{},
-		suspects:      map[identity.NodeID]*suspect{},
 	}
+	coordinator.router = routing.NewRouter(routing.RouterOptions{
+		Loop: options.Loop, Random: options.Random, IsUp: options.Liveness.IsLive, SendProbe: coordinator.sendProbe,
+	})
 	shardMethod.Handle(options.Endpoint, coordinator.handleShardRequest)
 	coordinator.startVoterPolls()
 	probeMethod.Handle(options.Endpoint, func(_ identity.NodeID, probe *coordinatorpb.Probe, respond func(*coordinatorpb.Probe)) {
-		respond(probe)
+		respond(&coordinatorpb.Probe{Route: coordinator.FindRoute(probe.Key, probe.IsDirectory)})
 	})
 	options.Store.Subscribe(store.Observer{
 		OnLeaderState:    coordinator.observeLeaderState,

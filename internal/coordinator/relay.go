@@ -1,75 +1,80 @@
 package coordinator
 
 import (
-	"errors"
+	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/rpc"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 // A leader that reaches its followers stays the leader, even if this node cannot reach it. Calls to
 // it then go through one of those followers, the relay, which makes one attempt and no further hop.
 
-// suspect is a node that is avoided until it answers a probe.
-type suspect struct{ isProbing bool }
+// GetRouter returns the router that all of the node's calls to shard leaders share.
+func (coordinator *Coordinator) GetRouter() *routing.Router { return coordinator.router }
 
-// recordCallFailure makes node a suspect, unless liveness reports it or it is answering other calls.
-// silence is the time since its last response.
-func (coordinator *Coordinator) recordCallFailure(node identity.NodeID, err error, silence time.Duration) {
-	options := &coordinator.options
-	isUnreachable := silence >= stallTimeout || errors.Is(err, rpc.ErrPeerDown) && !options.Liveness.IsWatched(node)
-	if isUnreachable && node != options.NodeID && options.Liveness.IsLive(node) && coordinator.suspects[node] == nil {
-		coordinator.suspects[node] = &suspect{}
+// FindRoute answers a probe. It prefers the local replica's route, because the cache keeps a leader that the replica has lost.
+func (coordinator *Coordinator) FindRoute(key []byte, isDirectory bool) *pb.Route {
+	shardID := identity.DirectoryShardID
+	if !isDirectory {
+		shardID, _ = coordinator.options.Store.FindShard(key)
 	}
+	return cmp.Or(coordinator.options.Store.GetRoute(shardID), coordinator.getRoutes(isDirectory).Find(key))
 }
 
-// checkReachable reports whether a call to node is expected to succeed, and probes a suspect.
-func (coordinator *Coordinator) checkReachable(node identity.NodeID) bool {
-	if !coordinator.options.Liveness.IsLive(node) {
-		return false
-	}
-	state := coordinator.suspects[node]
-	if state != nil && !state.isProbing {
-		state.isProbing = true
-		endpoint := coordinator.options.Endpoint
-		probeMethod.Call(endpoint, node, &coordinatorpb.Probe{}, watchedTimeout/2, func(_ *coordinatorpb.Probe, err error) {
-			if state.isProbing = false; err == nil {
-				delete(coordinator.suspects, node)
-			}
-		})
-	}
-	return state == nil
+func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
+	isDirectory := probe.Segment.Route.Shard.GetShardID() == identity.DirectoryShardID
+	request := &coordinatorpb.Probe{Key: probe.Segment.Span.Start, IsDirectory: isDirectory}
+	probeMethod.Call(coordinator.options.Endpoint, probe.Node, request, routing.MaxBackoff, func(response *coordinatorpb.Probe, err error) {
+		coordinator.getRoutes(isDirectory).Update(response.GetRoute())
+		done(response.GetRoute(), err == nil)
+	})
 }
 
 // selectNode returns the node for the next attempt, or zero.
 func (call *shardCall) selectNode(route *pb.Route) (node identity.NodeID, isRelay bool) {
 	coordinator := call.job.coordinator
+	node, isRelay = coordinator.router.SelectPath(&call.retry, route, coordinator.options.NodeID) // The backoff depends on route.
 	if call.replicaNode != 0 {
-		call.retry.SelectNode(route, coordinator.options.Liveness.IsLive) // The backoff depends on route.
 		return call.replicaNode, false
 	}
-	// A raised timeout protects leaderships. A detour costs little, so it does not wait for that timeout.
-	liveness, leader := coordinator.options.Liveness, identity.NodeID(route.GetLeaderNodeId())
-	isReachable := func(node identity.NodeID) bool { return coordinator.checkReachable(node) && !liveness.IsSilent(node) }
-	if leader != 0 && !isReachable(leader) {
-		canRelay := func(node identity.NodeID) bool { return node != coordinator.options.NodeID && isReachable(node) }
-		if node = call.retry.SelectNode(route, canRelay); node != 0 {
-			return node, true
-		}
-	} else if leader != 0 {
-		return call.retry.SelectNode(route, isReachable), false
+	return node, isRelay
+}
+
+// selectVoterPath returns where a message for voter goes: to voter, or to a random relay if voter is not reachable.
+func (coordinator *Coordinator) selectVoterPath(message *coordinatorpb.VoterRequests, voter identity.NodeID) identity.NodeID {
+	if coordinator.router.IsReachable(voter) {
+		return voter
 	}
-	return call.retry.SelectNode(route, liveness.IsLive), false
+	first := message.Requests[0]
+	replicas := coordinator.getRoutes(first.IsDirectory).Find(first.Key).GetShard().GetReplicas()
+	for _, index := range coordinator.options.Random.Perm(len(replicas)) {
+		if node := replicas[index].GetNode(); node != coordinator.options.NodeID && coordinator.router.IsReachable(node) {
+			message.RelayedNodeId = uint32(voter)
+			return node
+		}
+	}
+	return voter
+}
+
+// relayVoterRequests responds without any report if this node cannot reach the voter either.
+func (coordinator *Coordinator) relayVoterRequests(message *coordinatorpb.VoterRequests, respond func(*coordinatorpb.VoterResponses)) {
+	coordinator.stats.RelayCount++
+	voter, relayed := identity.NodeID(message.RelayedNodeId), &coordinatorpb.VoterRequests{Requests: message.Requests}
+	voterMethod.Call(coordinator.options.Endpoint, voter, relayed, routing.AttemptTimeout, func(reply *coordinatorpb.VoterResponses, _ error) {
+		respond(&coordinatorpb.VoterResponses{Responses: reply.GetResponses()})
+	})
 }
 
 // relayRequest passes a request that the local follower has refused on to the leader of route, if
 // its sender cannot reach that leader. It reports whether it did.
 func (handler *shardHandler) relayRequest(route *pb.Route) bool {
 	coordinator, relay, leader := handler.coordinator, handler.request.Relay, identity.NodeID(route.GetLeaderNodeId())
-	if relay == nil || identity.NodeID(relay.LeaderNodeId) != leader || leader == coordinator.options.NodeID || !coordinator.checkReachable(leader) {
+	if relay == nil || identity.NodeID(relay.LeaderNodeId) != leader || leader == coordinator.options.NodeID ||
+		!coordinator.router.IsReachable(leader) {
 		return false
 	}
 	coordinator.stats.RelayCount++

@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -76,7 +77,8 @@ func mergeVoterRequest(merged, added *coordinatorpb.ShardRequest) {
 
 func (coordinator *Coordinator) sendVoterBatch(node identity.NodeID, batch *voterBatch) {
 	delete(coordinator.voterPolls.openBatches, node)
-	voterMethod.Call(coordinator.options.Endpoint, node, &batch.message, watchedTimeout, func(reply *coordinatorpb.VoterResponses, _ error) {
+	endpoint, target := coordinator.options.Endpoint, coordinator.selectVoterPath(&batch.message, node)
+	voterMethod.Call(endpoint, target, &batch.message, routing.AttemptTimeout, func(reply *coordinatorpb.VoterResponses, _ error) {
 		responses := reply.GetResponses()
 		for _, response := range responses {
 			for _, route := range response.Routes {
@@ -96,6 +98,10 @@ func (coordinator *Coordinator) sendVoterBatch(node identity.NodeID, batch *vote
 func (coordinator *Coordinator) handleVoterRequests(from identity.NodeID, message *coordinatorpb.VoterRequests,
 	respond func(*coordinatorpb.VoterResponses),
 ) {
+	if message.RelayedNodeId != 0 {
+		coordinator.relayVoterRequests(message, respond)
+		return
+	}
 	pendingCount := len(message.Requests)
 	reply := &coordinatorpb.VoterResponses{Responses: make([]*coordinatorpb.ShardResponse, pendingCount)}
 	for index, request := range message.Requests {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -11,13 +12,8 @@ import (
 )
 
 const (
-	attemptTimeout = 3 * time.Second
 	// callTimeout ends the retries of one call.
 	callTimeout = 10 * time.Second
-	// relayDuration is how long a node uses a relay before it tries the service's node again.
-	relayDuration = 30 * time.Second
-	minBackoff    = 5 * time.Millisecond
-	maxBackoff    = time.Second
 	// After this many failures, half of the attempts ask a random node where the directory went.
 	knownReplicaAttemptCount = 6
 )
@@ -39,10 +35,9 @@ func newInvalidError(format string, arguments ...any) *pb.Error {
 
 // leaderCall repeats a request until a shard's leader answers it or the deadline passes.
 type leaderCall struct {
-	directory    *Directory
-	deadline     time.Duration
-	retry        routing.Retry
-	attemptCount int
+	directory *Directory
+	deadline  time.Duration
+	retry     routing.Retry
 }
 
 func (directory *Directory) newLeaderCall(timeout time.Duration) *leaderCall {
@@ -53,9 +48,7 @@ func (directory *Directory) newLeaderCall(timeout time.Duration) *leaderCall {
 func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
 	options := &call.directory.options
 	call.retry.RecordFailure(failure)
-	backoff := min(minBackoff<<min(call.attemptCount, 16), maxBackoff)
-	backoff -= time.Duration(options.Random.Int64N(int64(backoff / 2)))
-	call.attemptCount++
+	backoff := call.retry.GetBackoff(call.retry.GetRoute(), options.Random.Float64())
 	if options.Loop.GetMonotonicTime()+backoff > call.deadline {
 		return false
 	}
@@ -65,44 +58,40 @@ func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
 
 // callService sends an idempotent request to the service. The response is never nil.
 func (directory *Directory) callService(request *directorypb.ServiceRequest, timeout time.Duration, done func(*directorypb.ServiceResponse)) {
-	call := directory.newLeaderCall(timeout)
-	var attempt func()
-	attempt = func() {
-		node, method := directory.getRelayNode(), relayMethod
-		isRelayed := node != 0
-		if !isRelayed {
-			node, method = directory.selectServiceNode(), serviceMethod
+	call, router := directory.newLeaderCall(timeout), directory.options.Router
+	findSegment := func() routing.Segment { return directory.options.DirectoryRoutes.FindSegment(nil) }
+	var makeAttempt func()
+	handleFailure := func(failure *pb.Error) {
+		directory.search.retry.RecordFailure(failure)
+		directory.search.failureCount++
+		if !call.scheduleRetry(failure, makeAttempt) {
+			done(&directorypb.ServiceResponse{Error: newUnavailableError("the directory shard is unavailable: %s", failure.Message)})
 		}
-		method.Call(directory.options.Endpoint, node, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
-			var failure *pb.Error
-			switch {
+	}
+	makeAttempt = func() {
+		node, isRelay := directory.selectServiceNode()
+		method := serviceMethod
+		if isRelay {
+			method = relayMethod
+		}
+		attempt := &routing.Attempt{Node: node, Route: findSegment().Route, FindSegment: findSegment, Withdraw: handleFailure}
+		router.Watch(attempt)
+		router.BeginRequest(node)
+		method.Call(directory.options.Endpoint, node, request, routing.AttemptTimeout, func(response *directorypb.ServiceResponse, err error) {
+			switch router.EndRequest(node, err == nil); {
+			case !attempt.Finish():
 			case err != nil:
-				failure = routing.NewTransportError(node, err, false)
-				if node == directory.getServiceLeader() {
-					directory.search.silentLeader = node
-				}
+				handleFailure(routing.NewTransportError(node, err, false))
 			case response.Redirect != nil:
 				directory.ObserveSeed(response.Redirect)
-				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node)
+				handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node))
 			default:
-				if !isRelayed {
-					directory.search = serviceSearch{}
-				}
+				directory.search = serviceSearch{}
 				done(response)
-				return
-			}
-			directory.search.relay = 0
-			if !isRelayed && err == nil {
-				directory.selectRelay(node)
-			}
-			directory.search.retry.RecordFailure(failure)
-			directory.search.failureCount++
-			if !call.scheduleRetry(failure, attempt) {
-				done(&directorypb.ServiceResponse{Error: newUnavailableError("the directory shard is unavailable: %s", failure.Message)})
 			}
 		})
 	}
-	attempt()
+	makeAttempt()
 }
 
 // serviceSearch is the state of a node's search for the service. It outlasts a call, because the
@@ -110,47 +99,24 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 type serviceSearch struct {
 	retry        routing.Retry
 	failureCount int
-	// silentLeader is a leader that this node has failed to reach. Calls go through relay, if that is
-	// not zero, until relayDeadline.
-	silentLeader, relay identity.NodeID
-	relayDeadline       time.Duration
 }
 
 func (directory *Directory) getServiceLeader() identity.NodeID {
 	return identity.NodeID(directory.options.DirectoryRoutes.Find(nil).GetLeaderNodeId())
 }
 
-// selectRelay makes node, which has just redirected a call, the relay if the leader is unreachable.
-func (directory *Directory) selectRelay(node identity.NodeID) {
-	options, search, leader := &directory.options, &directory.search, directory.getServiceLeader()
-	if leader != 0 && node != options.NodeID && (leader == search.silentLeader || !options.Liveness.IsLive(leader)) {
-		search.silentLeader, search.relay, search.relayDeadline = leader, node, options.Loop.GetMonotonicTime()+relayDuration
-	}
-}
-
-// getRelayNode returns the relay for the next attempt, or zero.
-func (directory *Directory) getRelayNode() identity.NodeID {
-	search := &directory.search
-	if search.silentLeader != directory.getServiceLeader() || directory.options.Loop.GetMonotonicTime() >= search.relayDeadline {
-		return 0
-	}
-	return search.relay
-}
-
-func (directory *Directory) selectServiceNode() identity.NodeID {
+func (directory *Directory) selectServiceNode() (node identity.NodeID, isRelay bool) {
 	options, search := &directory.options, &directory.search
 	if directory.service != nil {
-		return options.NodeID
+		return options.NodeID, false
 	}
 	if search.failureCount >= knownReplicaAttemptCount && options.Random.IntN(2) == 0 {
 		if nodes := directory.listKnownNodes(); len(nodes) > 0 {
-			return nodes[options.Random.IntN(len(nodes))]
+			return nodes[options.Random.IntN(len(nodes))], false
 		}
 	}
-	if node := search.retry.SelectNode(options.DirectoryRoutes.Find(nil), options.Liveness.IsLive); node != 0 {
-		return node
-	}
-	return options.NodeID
+	node, isRelay = options.Router.SelectPath(&search.retry, options.DirectoryRoutes.Find(nil), options.NodeID)
+	return cmp.Or(node, options.NodeID), isRelay
 }
 
 // callAgent makes one attempt. The response is never nil.
@@ -180,12 +146,13 @@ func (directory *Directory) handleRelayRequest(from identity.NodeID, request *di
 		directory.handleServiceRequest(from, request, respond)
 		return
 	}
-	serviceMethod.Call(directory.options.Endpoint, leader, request, attemptTimeout, func(response *directorypb.ServiceResponse, err error) {
-		if err != nil { // The request may have had an effect, but it is idempotent.
-			response = &directorypb.ServiceResponse{Redirect: directory.GetSeed()}
-		}
-		respond(response)
-	})
+	serviceMethod.Call(directory.options.Endpoint, leader, request, routing.AttemptTimeout,
+		func(response *directorypb.ServiceResponse, err error) {
+			if err != nil { // The request may have had an effect, but it is idempotent.
+				response = &directorypb.ServiceResponse{Redirect: directory.GetSeed()}
+			}
+			respond(response)
+		})
 }
 
 func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *directorypb.AgentRequest, respond func(*directorypb.AgentResponse)) {

@@ -48,6 +48,7 @@ type Options struct {
 	Transport transport.Transport
 	Endpoint  *rpc.Endpoint
 	Liveness  *liveness.Monitor
+	Router    *routing.Router
 	Store     *store.Store
 	// Routes receives the routes of the data shards, and DirectoryRoutes that of the directory shard.
 	Routes, DirectoryRoutes *routing.Cache

@@ -14,6 +14,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/routing"
 )
 
 const fleetNodeCount, fleetShardCount = 900, 9000
@@ -89,7 +90,7 @@ func TestFeedsKeepTheirRateOnALateLoop(t *testing.T) {
 	world.RunUntil(func() bool { return syncedCount == fleetNodeCount }, time.Minute)
 	t.Logf("every node has every leader after %v; longest wait %v", world.GetMonotonicTime(), longestWait)
 	require.Equal(t, fleetNodeCount, syncedCount)
-	require.Less(t, longestWait, attemptTimeout*2/3)
+	require.Less(t, longestWait, routing.AttemptTimeout*2/3)
 	for cycleTime, feedCount := range feedCounts {
 		require.Less(t, feedCount, 100, "feeds in the cycle at %v", cycleTime)
 	}

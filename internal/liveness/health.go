@@ -87,6 +87,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	monitor.stats.Timeout = max(Timeout, 2*HeartbeatInterval+toleranceFactor*max(min(report.stall, commonStall), network.recent))
 
 	var observed Restriction
+	var commonSync time.Duration
 	for index, own := range [...]estimate{health.loop.estimate, health.disk.estimate, network} {
 		if loopDelay := report.stall + commonStall; slowRestrictions[index] != RestrictionSlowLoop {
 			own = estimate{max(0, own.sustained-loopDelay), max(0, own.recent-commonStall)}
@@ -95,6 +96,9 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 		common := monitor.findCommonValue(own.recent, func(state *peer) (time.Duration, bool) {
 			return state.report.recent[index], state.isLive
 		})
+		if slowRestrictions[index] == RestrictionSlowDisk {
+			commonSync = common
+		}
 		if observed == 0 && own.sustained > toleranceFactor*common+latencyMargin {
 			observed = slowRestrictions[index]
 		}
@@ -105,7 +109,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	commonDelay := monitor.findCommonValue(report.syncDelay, func(state *peer) (time.Duration, bool) {
 		return state.report.syncDelay, state.isLive
 	})
-	if report.syncDelay > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonDelay, report.stall)) {
+	if report.syncDelay > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonDelay, commonSync, report.stall)) {
 		return health.symptoms | RestrictionDiskStalled
 	}
 	return health.symptoms

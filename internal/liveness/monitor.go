@@ -159,12 +159,6 @@ func (monitor *Monitor) IsLive(node identity.NodeID) bool {
 	return state == nil || state.isLive
 }
 
-// IsSilent reports whether node would be down under the shortest timeout, however most nodes stall.
-func (monitor *Monitor) IsSilent(node identity.NodeID) bool {
-	state := monitor.peers[node]
-	return state != nil && monitor.getRemainingTime(state, Timeout) <= 0
-}
-
 // IsOneWay reports whether node is heard, but is down because it does not hear this node.
 func (monitor *Monitor) IsOneWay(node identity.NodeID) bool {
 	state := monitor.peers[node]

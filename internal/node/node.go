@@ -106,7 +106,7 @@ func Start(config Config) (*Node, error) {
 		Founding: config.Founding, Seed: config.Seed, Tuning: config.Tuning, DataDirectory: config.DataDirectory,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Store: node.Store, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,
-		Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
+		Router: node.Coordinator.GetRouter(), Random: config.Random, Logger: config.Logger, OnFailure: config.OnFailure,
 		Retention: &directorypb.RetentionFlags{
 			HistoryNanoseconds: int64(config.History), ErasureDeadlineNanoseconds: int64(config.ErasureDeadline),
 		},
@@ -158,18 +158,12 @@ func (node *Node) Serve(request *pb.Request, respond store.Responder) {
 func (node *Node) serveRequest(request *pb.Request, respond store.Responder) {
 	switch {
 	case request.GetRoute != nil:
-		respond(&pb.Response{GetRoute: &pb.GetRouteResponse{Route: node.findRoute(request.GetRoute.Key)}})
+		respond(&pb.Response{GetRoute: &pb.GetRouteResponse{Route: node.Coordinator.FindRoute(request.GetRoute.Key, false)}})
 	case request.Direct:
 		node.Store.Serve(request, respond)
 	default:
 		node.Coordinator.Serve(request, respond)
 	}
-}
-
-// findRoute prefers the local replica's route, because the cache keeps a leader that the replica has lost.
-func (node *Node) findRoute(key []byte) *pb.Route {
-	shardID, _ := node.Store.FindShard(key)
-	return cmp.Or(node.Store.GetRoute(shardID), node.Routes.Find(key))
 }
 
 // Close releases the node's files. The loop and the executor must have stopped.

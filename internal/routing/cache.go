@@ -1,5 +1,5 @@
 // Package routing decides where a request goes, when it is retried, and what its failure means.
-// The Go client and the coordinator share it. Nothing here locks, blocks or reads a clock.
+// The Go client, the coordinator and the directory share it. Nothing here locks, blocks or reads the system clock.
 package routing
 
 import (

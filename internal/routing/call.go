@@ -2,22 +2,10 @@ package routing
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-)
-
-const (
-	// StallTimeout is how long a node may owe a response before a client prefers other nodes.
-	StallTimeout = 150 * time.Millisecond
-	// AttemptTimeout is the age at which a client repeats an attempt on a silent node.
-	AttemptTimeout = 3 * time.Second
-	// forwardingDelay is the age at which a call lets a follower forward it to the leader that the
-	// follower names, if the client cannot reach that leader. The cluster has replaced a failed leader
-	// by then, so only the client's own path is broken. A call never waits for an election on a node.
-	forwardingDelay = time.Second
 )
 
 // Operation is the kind of a request.
@@ -31,10 +19,9 @@ const (
 	OperationGetTimestamp
 )
 
-// Connections is what a client knows of its connections.
-type Connections interface {
-	// GetSilence returns how long node has owed a response without sending any, and whether its connection is up.
-	GetSilence(node identity.NodeID) (silence time.Duration, isUp bool)
+// ClientConnections is what a client knows of its connections.
+type ClientConnections interface {
+	Connections
 	// FindResponsiveNode returns any node that is up and not silent for StallTimeout, or zero.
 	FindResponsiveNode() identity.NodeID
 }
@@ -49,8 +36,6 @@ type Call struct {
 	IsReverse bool
 	// ReplicaNode is the node that a read names, or zero.
 	ReplicaNode identity.NodeID
-	// namedLeader is the leader that the last error response named, or zero.
-	namedLeader identity.NodeID
 }
 
 // MakeCall returns the state of request before its first attempt. It retains only span.
@@ -75,21 +60,23 @@ func (call *Call) FindSegment(routes *Cache) Segment {
 	return routes.FindSegment(call.Span.Start)
 }
 
-// SelectTarget returns the node for the next attempt of a call of the given age, or zero, and whether
+// SelectTarget returns the node for the next attempt, or zero, and whether
 // that node can serve it from one replica.
-func (call *Call) SelectTarget(segment Segment, connections Connections, age time.Duration) (identity.NodeID, bool) {
+func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (identity.NodeID, bool) {
 	isUp := func(node identity.NodeID) bool {
 		_, isUp := connections.GetSilence(node)
 		return isUp
 	}
 	leader := identity.NodeID(segment.Route.GetLeaderNodeId())
-	leaderSilence, isLeaderUp := connections.GetSilence(leader)
+	isBypassed := connections.IsBypassed(leader)
+	if isBypassed && call.rotation == 0 {
+		call.rotation = uint32(segment.Route.Shard.Id) // The followers share the forwarding.
+	}
 	node := call.SelectNode(segment.Route, func(node identity.NodeID) bool {
 		if node == leader {
-			return isLeaderUp
+			return !isBypassed && isUp(node)
 		}
-		silence, isUp := connections.GetSilence(node)
-		return isUp && silence < StallTimeout
+		return isResponsive(connections, node)
 	})
 	if call.ReplicaNode != 0 && isUp(call.ReplicaNode) {
 		return call.ReplicaNode, false
@@ -102,19 +89,14 @@ func (call *Call) SelectTarget(segment Segment, connections Connections, age tim
 		}
 		return connections.FindResponsiveNode(), false
 	}
-	isForwarded := node != leader && leader != 0 && leader == call.namedLeader && age > forwardingDelay &&
-		(!isLeaderUp || leaderSilence > AttemptTimeout)
 	isLocal := call.Operation != OperationGetTimestamp && call.ReplicaNode == 0 &&
 		(call.Operation != OperationScan || segment.Span.Equal(call.Span))
-	return node, isLocal && !isForwarded
+	return node, isLocal && !isBypassed
 }
 
 // ReadResponse returns the failure of the attempt that got response, or nil if it succeeded.
 func (call *Call) ReadResponse(response *pb.Response) *pb.Error {
 	if failure := response.Error; failure != nil {
-		if call.namedLeader = 0; len(failure.Routes) > 0 {
-			call.namedLeader = identity.NodeID(failure.Routes[0].LeaderNodeId)
-		}
 		return failure
 	}
 	hasResult := [...]bool{

@@ -8,21 +8,26 @@ import (
 )
 
 const (
-	minBackoff = 2 * time.Millisecond
-	// maxElectionBackoff applies to the first electionBackoffCount delays, which outlast an election.
-	maxElectionBackoff   = 32 * time.Millisecond
-	electionBackoffCount = 40
-	minOverloadBackoff   = 10 * time.Millisecond
-	maxBackoff           = 500 * time.Millisecond
+	// AttemptTimeout is the age at which a first attempt is repeated although no better path is known.
+	AttemptTimeout      = 3 * time.Second
+	maxTimeoutDoublings = 3
+	// A backoff is minBackoff plus the time waited so far, divided by backoffDivisor. It therefore adds little to an
+	// outage of any length, and the attempts grow with the logarithm of that length. An overload doubles it instead.
+	minBackoff     = 5 * time.Millisecond
+	backoffDivisor = 8
+	// MaxBackoff limits every backoff.
+	MaxBackoff = 500 * time.Millisecond
 )
 
 // Retry is the retry state of one request. The zero value is ready for the first attempt.
 type Retry struct {
-	route        *pb.Route
-	lastFailure  *pb.Error
-	node         identity.NodeID
-	rotation     uint32
-	backoffCount uint32
+	route       *pb.Route
+	lastFailure *pb.Error
+	node        identity.NodeID
+	rotation    uint32
+	// waitTime is the sum of the backoffs, without jitter.
+	waitTime      time.Duration
+	doublingCount uint8
 	// mayHaveApplied is set once an attempt of a write has an unknown outcome.
 	mayHaveApplied bool
 }
@@ -72,7 +77,7 @@ func (retry *Retry) RecordFailure(failure *pb.Error) (isRetryable bool) {
 	retry.lastFailure = failure
 	switch failure.Code {
 	case pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
-		retry.mayHaveApplied = true
+		retry.mayHaveApplied, retry.doublingCount = true, min(retry.doublingCount+1, maxTimeoutDoublings)
 	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, pb.ErrorCode_ERROR_CODE_ABORTED:
 		// The home shard records these results under the request ID, so they hold for every attempt.
 		retry.mayHaveApplied = false
@@ -89,16 +94,25 @@ func (retry *Retry) GetBackoff(route *pb.Route, jitter float64) time.Duration {
 	if route != retry.route && IsRouteFailure(retry.lastFailure) {
 		return 0
 	}
-	lowest, highest := minBackoff, maxBackoff
+	backoff := getBackoff(retry.waitTime)
 	if retry.lastFailure.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED {
-		lowest = minOverloadBackoff
-	} else if retry.backoffCount < electionBackoffCount {
-		highest = maxElectionBackoff
+		backoff = min(2*minBackoff+retry.waitTime, MaxBackoff)
 	}
-	backoff := min(lowest<<min(retry.backoffCount, 16), highest)
-	retry.backoffCount++
+	retry.waitTime += backoff
+	return AddJitter(backoff, jitter)
+}
+
+func getBackoff(waitTime time.Duration) time.Duration {
+	return min(minBackoff+waitTime/backoffDivisor, MaxBackoff)
+}
+
+// AddJitter returns between half and all of backoff, given a random jitter in [0, 1).
+func AddJitter(backoff time.Duration, jitter float64) time.Duration {
 	return backoff/2 + time.Duration(jitter*float64(backoff/2))
 }
+
+// GetAttemptTimeout returns AttemptTimeout, doubled for each attempt that got no response.
+func (retry *Retry) GetAttemptTimeout() time.Duration { return AttemptTimeout << retry.doublingCount }
 
 // GetFinalError returns what the caller learns once retries end with the last recorded failure.
 // A write fails as not applied only if that holds for every attempt.

@@ -67,9 +67,9 @@ func TestOverloadKeepsTheLeaderAndBacksOff(t *testing.T) {
 	for range 100 {
 		require.EqualValues(t, 3, retry.SelectNode(route, isAvailable))
 		require.True(t, retry.RecordFailure(newFailure("OVERLOADED")))
-		require.GreaterOrEqual(t, retry.GetBackoff(route, 0), minOverloadBackoff/2)
+		require.GreaterOrEqual(t, retry.GetBackoff(route, 0), minBackoff)
 	}
-	require.Equal(t, maxBackoff/2, retry.GetBackoff(route, 0))
+	require.Equal(t, MaxBackoff/2, retry.GetBackoff(route, 0))
 	retry.RecordFailure(newFailure("NOT_LEADER"))
 	require.Zero(t, retry.GetBackoff(newRoute(2, 1, "", "", 4, 6), 0))
 }

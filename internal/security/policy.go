@@ -83,6 +83,9 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 	if get := request.Get; get != nil && !granted.read.containsKey(get.Key) {
 		return newKeyDenial(user, "read", get.Key)
 	}
+	if request.GetRoute != nil && granted.level < LevelMonitor && len(granted.visible) == 0 {
+		return newKeyDenial(user, "read or write", request.GetRoute.Key)
+	}
 	if scan := request.Scan; scan != nil && !granted.read.containsSpan(scan.Span.GetKeySpan()) {
 		return newSpanDenial(user, "read", scan.Span.GetKeySpan())
 	}

@@ -12,10 +12,10 @@ import (
 
 // call is one request with its retries.
 type call struct {
-	client              *client
-	request             *pb.Request
-	startTime, deadline time.Duration
-	retry               routing.Call
+	client   *client
+	request  *pb.Request
+	deadline time.Duration
+	retry    routing.Call
 	// ownsID is set if the client's sequencer has issued the write's request ID.
 	ownsID bool
 	done   func(*pb.Response)
@@ -32,7 +32,7 @@ func (client *client) newCall(request *pb.Request, deadline time.Duration, done 
 		span.Start = request.GetTimestamp.Spans[0].Start
 	}
 	return &call{
-		client: client, request: request, startTime: client.cluster.getTime(), deadline: deadline,
+		client: client, request: request, deadline: deadline,
 		retry: routing.MakeCall(request, span), done: done,
 	}
 }
@@ -66,16 +66,7 @@ func (call *call) releaseID() {
 	}
 }
 
-// GetSilence implements routing.Connections.
-func (client *client) GetSilence(node identity.NodeID) (silence time.Duration, isUp bool) {
-	if since, isWaiting := client.waitingSince[node]; isWaiting {
-		silence = client.cluster.getTime() - since
-	}
-	target := client.cluster.findMachine(node)
-	return silence, target != nil && target.node != nil
-}
-
-// FindResponsiveNode implements routing.Connections.
+// FindResponsiveNode implements routing.ClientConnections.
 func (client *client) FindResponsiveNode() identity.NodeID {
 	cluster := client.cluster
 	for _, index := range cluster.random.Perm(len(cluster.machines)) {
@@ -99,18 +90,22 @@ func (call *call) makeAttempt() {
 		return
 	}
 	// The Go client asks both the leader and a follower for a cutoff.
-	node, isDirect := call.retry.SelectTarget(call.retry.FindSegment(client.routes), client, cluster.getTime()-call.startTime)
+	findSegment := func() routing.Segment { return call.retry.FindSegment(client.routes) }
+	node, isDirect := call.retry.SelectTarget(findSegment(), client)
 	if node == 0 {
 		cluster.world.Schedule(time.Microsecond, func() { call.handleFailure(routing.NewNoNodeError(call.retry.GetRoute())) })
 		return
 	}
-	if _, isWaiting := client.waitingSince[node]; !isWaiting {
-		client.waitingSince[node] = cluster.getTime()
+	attempt := &routing.Attempt{Node: node, Route: call.retry.GetRoute(), FindSegment: findSegment, Withdraw: call.handleFailure}
+	if call.retry.ReplicaNode == 0 {
+		client.Watch(attempt)
 	}
+	client.BeginRequest(node)
 	call.request.Direct = isDirect
 	client.sendAttempt(cluster.findMachine(node), call.request, func(response *pb.Response) {
-		delete(client.waitingSince, node)
-		call.handleResponse(response)
+		if client.EndRequest(node, response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN); attempt.Finish() {
+			call.handleResponse(response)
+		}
 	})
 }
 
@@ -140,6 +135,5 @@ func (call *call) handleFailure(failure *pb.Error) {
 		route = call.retry.FindSegment(call.client.routes).Route
 	}
 	cluster.counts["client retries"]++
-	// Retries are less frequent than the Go client's, because they would dominate the cost of a run.
-	cluster.world.Schedule(8*call.retry.GetBackoff(route, cluster.random.Float64()), call.makeAttempt)
+	cluster.world.Schedule(call.client.backoffFactor*call.retry.GetBackoff(route, cluster.random.Float64()), call.makeAttempt)
 }

@@ -23,8 +23,11 @@ type client struct {
 	clockOffset time.Duration
 	sequencer   routing.Sequencer
 	routes      *routing.Cache
-	// waitingSince is when each node that owes a response last sent one.
-	waitingSince map[identity.NodeID]time.Duration
+	*routing.Router
+	// backoffFactor stretches the backoffs, because retries would otherwise dominate the cost of a run.
+	backoffFactor time.Duration
+	// pathDelays holds the delay of this client's requests to each node, beyond the network's.
+	pathDelays map[identity.NodeID]time.Duration
 }
 
 var errNoResponse = errors.New("no response")
@@ -32,12 +35,31 @@ var errNoResponse = errors.New("no response")
 func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client {
 	created := &client{
 		cluster: cluster, id: cluster.random.Uint64() | 1, isDirect: isDirect, routes: routing.NewCache(),
-		timeout: timeout, attemptTimeout: timeout / 4, waitingSince: map[identity.NodeID]time.Duration{},
+		timeout: timeout, attemptTimeout: timeout / 4, backoffFactor: 8,
 	}
+	created.Router = routing.NewRouter(routing.RouterOptions{
+		Loop: cluster.world, Random: cluster.random, SendProbe: created.sendProbe,
+		IsUp: func(node identity.NodeID) bool {
+			target := cluster.findMachine(node)
+			return target != nil && target.node != nil
+		},
+	})
 	for _, descriptor := range cluster.founding.GetDescriptors()[1:] {
 		created.routes.Update(&pb.Route{Shard: descriptor})
 	}
 	return created
+}
+
+func (client *client) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
+	target := client.cluster.findMachine(probe.Node)
+	if target == nil {
+		client.cluster.world.Schedule(0, func() { done(nil, false) })
+		return
+	}
+	client.sendAttempt(target, &pb.Request{GetRoute: &pb.GetRouteRequest{Key: probe.Segment.Span.Start}}, func(response *pb.Response) {
+		client.routes.Update(response.GetRoute.GetRoute())
+		done(response.GetRoute.GetRoute(), response.Error == nil)
+	})
 }
 
 // sendAttempt delivers request to target, and calls done once, with the response or a transport error.
@@ -60,7 +82,7 @@ func (client *client) sendAttempt(target *machine, request *pb.Request, done fun
 	timer := cluster.world.Schedule(client.attemptTimeout, func() { fail(true) })
 	// Both sides get their own copy, as over a network.
 	encoded, _ := request.MarshalVT()
-	cluster.world.Schedule(client.drawLatency(), func() {
+	cluster.world.Schedule(client.drawLatency()+client.pathDelays[id], func() {
 		process, server, received := target.process, target.node, &pb.Request{}
 		if server == nil || received.UnmarshalVT(encoded) != nil {
 			fail(false)

@@ -441,8 +441,10 @@ func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
 
 // VoterRequests has the requests with get_voter_report that one cycle made for a node.
 type VoterRequests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*ShardRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*ShardRequest        `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// If set, the recipient passes the message on to this node, which the sender cannot reach.
+	RelayedNodeId uint32 `protobuf:"varint,2,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,13 @@ func (x *VoterRequests) GetRequests() []*ShardRequest {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *VoterRequests) GetRelayedNodeId() uint32 {
+	if x != nil {
+		return x.RelayedNodeId
+	}
+	return 0
 }
 
 // VoterResponses answers VoterRequests, in the same order.
@@ -529,9 +538,12 @@ func (x *VoterResponses) GetResponses() []*ShardResponse {
 	return nil
 }
 
-// Probe tests whether a node answers.
+// Probe asks for the route of one key, and returns it.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	IsDirectory   bool                   `protobuf:"varint,2,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
+	Route         *tidemarkpb.Route      `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +576,27 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Probe) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Probe) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
+func (x *Probe) GetRoute() *tidemarkpb.Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileDescriptor
@@ -611,12 +644,16 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
-	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"R\n" +
+	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"z\n" +
 	"\rVoterRequests\x12A\n" +
-	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\"V\n" +
+	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
+	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
 	"\x0eVoterResponses\x12D\n" +
-	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"\a\n" +
-	"\x05ProbeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
+	"\tresponses\x18\x01 \x03(\v2&.tidemark.coordinator.v1.ShardResponseR\tresponses\"f\n" +
+	"\x05Probe\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
+	"\fis_directory\x18\x02 \x01(\bR\visDirectory\x12(\n" +
+	"\x05route\x18\x03 \x01(\v2\x12.tidemark.v1.RouteR\x05routeB@Z>github.com/wilvane/tidemark/internal/coordinator/coordinatorpbb\x06proto3"
 
 var (
 	file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescOnce sync.Once
@@ -660,11 +697,12 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	13, // 9: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
 	0,  // 10: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
 	3,  // 11: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 12: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
