@@ -20,6 +20,7 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/manifest"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
+	"github.com/wilvane/tidemark/internal/membudget"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/tombstone"
 	"github.com/wilvane/tidemark/internal/watermark"
@@ -34,6 +35,7 @@ var (
 
 const (
 	defaultBlockCacheBytes = 8 << 20
+	defaultScanCacheBytes  = 64 << 20
 	defaultMaxOpenFiles    = 4096
 )
 
@@ -43,6 +45,10 @@ type Options struct {
 	// Directory belongs to the engine alone. Open creates it.
 	Directory       string
 	BlockCacheBytes int64
+	// ScanCacheBytes bounds the deletion vectors, empty intervals and span summaries of all trees.
+	ScanCacheBytes int64
+	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
+	PageWorkLimit int
 	// MaxOpenFiles bounds the tables that are open and not being read or written.
 	MaxOpenFiles int
 	Logger       *slog.Logger
@@ -57,10 +63,11 @@ type Options struct {
 // Engine owns the trees of one node. It is safe for concurrent use, but the calls that create,
 // replace or remove the tree of one shard must not overlap.
 type Engine struct {
-	options  Options
-	manifest *manifest.Manifest
-	tables   *table.Store
-	files    fileSet
+	options    Options
+	manifest   *manifest.Manifest
+	tables     *table.Store
+	files      fileSet
+	scanBudget *membudget.Budget
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
 
@@ -71,6 +78,7 @@ type Engine struct {
 	bufferBytes                                                         atomic.Int64
 	flushedBytes, compactedBytes                                        atomic.Int64
 	checkpointCount, compactionCount, copiedBlockCount, reusedFileCount atomic.Int64
+	limitedPageCount, summaryCount                                      atomic.Int64
 }
 
 // TreeSpec identifies a tree and gives the metadata of its next checkpoint. The engine retains its slices.
@@ -113,7 +121,9 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	if options.Random != nil {
 		drawSalt = options.Random.Uint64
 	}
+	options.PageWorkLimit = cmp.Or(options.PageWorkLimit, defaultPageWorkLimit)
 	engine := &Engine{options: options, tableSalt: drawSalt(), trees: map[identity.ShardID]*Tree{}}
+	engine.scanBudget = membudget.New(cmp.Or(options.ScanCacheBytes, defaultScanCacheBytes))
 	if err := engine.listFiles(); err != nil {
 		return nil, nil, err
 	}
@@ -124,7 +134,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	}
 	engine.manifest.SetMetadataInspector(options.InspectMetadata)
 	engine.tables = table.NewStore(table.Options{
-		FS: options.FS, Directory: options.Directory,
+		FS: options.FS, Directory: options.Directory, ScanBudget: engine.scanBudget,
 		BlockCacheBytes: cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes),
 		MaxOpenFiles:    cmp.Or(options.MaxOpenFiles, defaultMaxOpenFiles),
 	})
@@ -351,6 +361,10 @@ type EngineStats struct {
 	CopiedBlockCount int64
 	// ReusedFileCount counts the tables that overwrote an obsolete one.
 	ReusedFileCount int64
+	// ScanCacheBytes is the memory that Options.ScanCacheBytes bounds.
+	ScanCacheBytes int64
+	// LimitedPageCount counts the pages that ended at the work limit, and SummaryCount those that recorded a span summary.
+	LimitedPageCount, SummaryCount int64
 }
 
 // GetBufferBytes returns EngineStats.BufferBytes. It is one atomic load.
@@ -362,7 +376,8 @@ func (engine *Engine) GetStats() EngineStats {
 		Stats: engine.tables.GetStats(), BufferBytes: engine.bufferBytes.Load(),
 		FlushedBytes: engine.flushedBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
 		CheckpointCount: engine.checkpointCount.Load(), CompactionCount: engine.compactionCount.Load(), CopiedBlockCount: engine.copiedBlockCount.Load(),
-		ReusedFileCount: engine.reusedFileCount.Load(),
+		ReusedFileCount: engine.reusedFileCount.Load(), ScanCacheBytes: engine.scanBudget.GetUsedBytes(),
+		LimitedPageCount: engine.limitedPageCount.Load(), SummaryCount: engine.summaryCount.Load(),
 	}
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()

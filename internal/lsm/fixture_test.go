@@ -17,14 +17,17 @@ import (
 
 // fixture is one tree of an engine in memory, with short forms of its operations.
 type fixture struct {
-	t      testing.TB
-	fs     *memfs.FS
-	engine *Engine
+	t       testing.TB
+	fs      *memfs.FS
+	engine  *Engine
+	options Options
 	*Tree
 }
 
-func newFixture(t testing.TB) *fixture {
-	shard := &fixture{t: t, fs: memfs.New(rand.New(rand.NewPCG(1, 1)))}
+func newFixture(t testing.TB) *fixture { return newFixtureWithOptions(t, Options{}) }
+
+func newFixtureWithOptions(t testing.TB, options Options) *fixture {
+	shard := &fixture{t: t, options: options, fs: memfs.New(rand.New(rand.NewPCG(1, 1)))}
 	shard.openEngine()
 	trees, err := shard.engine.CreateTrees([]TreeSpec{{ShardID: 1, ReplicaID: 1}})
 	require.NoError(t, err)
@@ -34,7 +37,8 @@ func newFixture(t testing.TB) *fixture {
 
 func (shard *fixture) openEngine() (recovered []Recovered) {
 	var err error
-	shard.engine, recovered, err = Open(Options{FS: shard.fs, Directory: testDirectory})
+	shard.options.FS, shard.options.Directory = shard.fs, testDirectory
+	shard.engine, recovered, err = Open(shard.options)
 	require.NoError(shard.t, err)
 	return recovered
 }
@@ -92,7 +96,7 @@ func (shard *fixture) compactTables(positions ...int) {
 func (shard *fixture) splitAt(key string, gcThreshold hlc.Timestamp) *fixture {
 	trees, err := shard.Split([]TreeSpec{{1, 1, makeSpan("", key), nil}, {2, 1, makeSpan(key, ""), nil}}, gcThreshold, gcThreshold)
 	require.NoError(shard.t, err)
-	return &fixture{shard.t, shard.fs, shard.engine, trees[1]}
+	return &fixture{shard.t, shard.fs, shard.engine, shard.options, trees[1]}
 }
 
 // requireValues checks whole scans and pages of one row, in both directions, and gets of a to z.

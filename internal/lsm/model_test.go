@@ -82,7 +82,10 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func (model *model) openEngine() (recovered []Recovered) {
 	var err error
-	model.engine, recovered, err = Open(Options{FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3})
+	model.engine, recovered, err = Open(Options{
+		FS: model.fs, Directory: testDirectory, BlockCacheBytes: 64 << 10, MaxOpenFiles: 3,
+		PageWorkLimit: 1 << model.random.IntN(12), ScanCacheBytes: 1 << (10 + model.random.IntN(10)),
+	})
 	require.NoError(model.t, err)
 	return recovered
 }

@@ -1,0 +1,74 @@
+package lsm
+
+import (
+	"bytes"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/table"
+)
+
+const (
+	// maxSteppedVersionCount is how many versions of one key a scan reads before it seeks past them.
+	maxSteppedVersionCount = 64
+	// workPerRow is the work that a row accounts for, without its value.
+	workPerRow = 3
+)
+
+// RowVisitor receives a row of a scan, and returns false to end the scan. The key and value are valid only during the call.
+type RowVisitor = func(key, value []byte, timestamp hlc.Timestamp) bool
+
+// stopReason says why visitRows returned.
+type stopReason uint8
+
+const (
+	stopAtEnd          stopReason = iota // Also after an error.
+	stopByVisitor                        // The visitor returned false.
+	stopAtVersionLimit                   // A key has more than maxSteppedVersionCount versions.
+	stopAtWorkLimit
+)
+
+// visitedRows describes the rows that a scan has visited.
+type visitedRows struct {
+	rowCount, byteCount int
+	lastKey             []byte
+}
+
+func (rows *visitedRows) addRow(key, value []byte) {
+	rows.rowCount, rows.byteCount, rows.lastKey = rows.rowCount+1, rows.byteCount+len(key)+len(value), key
+}
+
+// visitRows visits each row once it has met all versions of its key, and adds it to visited. At a limit, it returns
+// the first key that it has not visited. If includesDeletes is set, a point delete is visited with a nil value.
+func (merger *merger) visitRows(includesDeletes bool, workLimit int, visited *visitedRows, visit RowVisitor) (key []byte, _ stopReason) {
+	var timestamp hlc.Timestamp // That of the key's newest version so far, or zero.
+	var value []byte
+	filter, hasRow, versionCount := &merger.filter, false, 0
+	for {
+		entry := merger.nextEntry()
+		if entry == nil || versionCount == 0 || !bytes.Equal(entry.Key, key) {
+			if hasRow && merger.err == nil {
+				filter.ExcessWork = max(0, filter.ExcessWork-workPerRow-len(value)/table.BytesPerWork)
+				if visited.addRow(key, value); !visit(key, value, timestamp) {
+					return nil, stopByVisitor
+				}
+			}
+			if entry == nil {
+				return nil, stopAtEnd
+			}
+			key, timestamp, hasRow, versionCount = entry.Key, 0, false, 0
+		}
+		if filter.ExcessWork++; filter.ExcessWork > workLimit {
+			return key, stopAtWorkLimit
+		}
+		if versionCount++; versionCount > maxSteppedVersionCount {
+			return key, stopAtVersionLimit
+		}
+		// Forward, the newest version comes first. In reverse it comes last.
+		if (timestamp == 0 || merger.isReverse) && !entry.IsPlaceholder() {
+			value, timestamp, hasRow = entry.Value, entry.Timestamp, !entry.IsDelete
+			if entry.IsDelete && includesDeletes {
+				value, hasRow = nil, true
+			}
+		}
+	}
+}
