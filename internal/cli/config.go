@@ -19,18 +19,23 @@ func getVariableName(flag *pflag.Flag) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 }
 
-// warnAboutUnknownVariables names the variables that no command reads. They are not an error, because
-// Kubernetes defines such variables for a service named tidemark.
-func (app *app) warnAboutUnknownVariables(root *cobra.Command) {
+// checkVariables warns about the variables that no command reads, which Kubernetes defines for a service
+// named tidemark. It refuses one that names a flag of command, since TIDEMARK_DRY_RUN must not run a purge.
+func (app *app) checkVariables(command *cobra.Command) error {
 	isKnown := map[string]bool{}
-	for _, flags := range []*pflag.FlagSet{root.PersistentFlags(), newStartCommand(app).Flags()} {
+	for _, flags := range []*pflag.FlagSet{command.Root().PersistentFlags(), newStartCommand(app).Flags()} {
 		flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag)] = true })
 	}
 	for _, entry := range os.Environ() {
 		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] {
+			flagName := strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(name, variablePrefix), "_", "-"))
+			if command.Flags().Lookup(flagName) != nil {
+				return newInputError("the environment variable %s is not read; unset it, and pass --%s instead", name, flagName)
+			}
 			fmt.Fprintf(app.stderr, "Warning: the environment variable %s is ignored: it names no global flag and no flag of 'start'.\n", name)
 		}
 	}
+	return nil
 }
 
 // applyEnvironment sets each flag that is still unset from its variable: --data-dir from

@@ -13,4 +13,7 @@ func TestMisspelledVariableIsReported(t *testing.T) {
 	warnings := commandRunner{t: t}.requireExit(exitSuccess, "version").stderr
 	require.Contains(t, warnings, "TIDEMARK_ENDPOINT ")
 	require.NotRegexp(t, "confidential|DATA_DIR|TIMEOUT", warnings)
+
+	t.Setenv("TIDEMARK_DRY_RUN", "true")
+	require.Contains(t, commandRunner{t: t}.requireExit(exitInvalidInput, "delete-range").stderr, "pass --dry-run instead")
 }

@@ -132,8 +132,10 @@ func newRootCommand(app *app) *cobra.Command {
 	flags.DurationVar(&app.cutoffTimeout, "cutoff-timeout", pb.DefaultCutoffTimeout, "time limit for fixing the default cutoff of a purge")
 	flags.StringVar(&app.certsDirectory, "certs-dir", "", "the `directory` of the certificates for mutual TLS (default: no TLS)")
 	flags.StringVar(&app.user, "user", security.AdminUser, "use this user's client certificate from --certs-dir")
-	root.PersistentPreRunE = func(*cobra.Command, []string) error {
-		app.warnAboutUnknownVariables(root)
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		if err := app.checkVariables(command); err != nil {
+			return err
+		}
 		if err := applyEnvironment(flags); err != nil {
 			return err
 		}
