@@ -275,6 +275,15 @@ func TestScanReadsEveryPageAtOneTimestamp(t *testing.T) {
 		cluster.mutex.Lock()
 		require.Equal(t, []uint64{0, testTimestamp, testTimestamp, testTimestamp}, timestamps[:4])
 		cluster.mutex.Unlock()
+
+		page, err := client.ScanPage(t.Context(), NewSpan([]byte("a"), []byte("f")), ScanOptions{Limit: limit})
+		require.NoError(t, err)
+		actual = ""
+		for _, row := range page.Rows {
+			actual += string(row.Key)
+		}
+		require.Equal(t, expected, actual, "a page continues after short and empty responses")
+		require.Equal(t, limit > 0, page.HasMore)
 	}
 }
 
@@ -292,7 +301,7 @@ func TestResultsOutliveTheReceiveBuffer(t *testing.T) {
 	var checks []func()
 	for _, key := range []string{"first", "other", "third"} {
 		span := NewPrefixSpan([]byte(key))
-		page, err := client.ScanPage(t.Context(), span, ScanOptions{BorrowsRows: true})
+		page, err := client.ScanPage(t.Context(), span, ScanOptions{Limit: 1, BorrowsRows: true})
 		require.NoError(t, err)
 		result, err := client.Get(t.Context(), span.Start, ReadOptions{})
 		require.NoError(t, err)

@@ -81,8 +81,8 @@ func (client *Client) GetAsync(ctx context.Context, key []byte, options ReadOpti
 	call.dispatch()
 }
 
-// ScanPage reads the first rows of span. A page ends at options.Limit, at about 1 MiB, or after a
-// second spent on many shards, so a short page can have HasMore set.
+// ScanPage reads the first rows of span. A page ends at options.Limit, at about 1 MiB, or at the end of span.
+// Behind many deleted rows it takes several requests, and the client's timeout applies to each.
 func (client *Client) ScanPage(ctx context.Context, span Span, options ScanOptions) (Page, error) {
 	options.BorrowsRows = false
 	return waitForResult(ctx, client, func(done func(Page, error)) { client.ScanPageAsync(ctx, span, options, done) })
@@ -90,6 +90,11 @@ func (client *Client) ScanPage(ctx context.Context, span Span, options ScanOptio
 
 // ScanPageAsync is ScanPage with a callback.
 func (client *Client) ScanPageAsync(ctx context.Context, span Span, options ScanOptions, done func(Page, error)) {
+	client.continuePage(ctx, span, options, nil, done)
+}
+
+// continuePage requests options.Limit rows of span, which follow the encoded earlierRows of the same page.
+func (client *Client) continuePage(ctx context.Context, span Span, options ScanOptions, earlierRows []byte, done func(Page, error)) {
 	if options.Limit < 0 {
 		done(Page{}, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "Limit is %d, expected at least 0", options.Limit))
 		return
@@ -106,12 +111,21 @@ func (client *Client) ScanPageAsync(ctx context.Context, span Span, options Scan
 		done(Page{}, err)
 		return
 	}
-	borrowsRows := options.BorrowsRows
 	call.done = func(response *pb.Response, err error) {
-		switch {
-		case err != nil:
+		if err != nil {
 			done(Page{}, err)
-		case borrowsRows:
+			return
+		}
+		received := response.Scan
+		if len(earlierRows) > 0 {
+			received.EncodedRows = append(earlierRows, received.EncodedRows...)
+		}
+		switch missingCount := cmp.Or(options.Limit, pb.DefaultPageRows) - int(received.RowCount); {
+		case received.RemainingSpan != nil && missingCount > 0 && len(received.EncodedRows) < pb.MaxPageBytes:
+			next := options
+			next.Timestamp, next.Limit = Timestamp(received.ReadTimestamp), missingCount
+			client.continuePage(ctx, convertSpan(received.RemainingSpan), next, bytes.Clone(received.EncodedRows), done)
+		case options.BorrowsRows:
 			rows := rowSlices.Get().(*[]Row)
 			page, err := decodePage(response.Scan, (*rows)[:0])
 			done(page, err)

@@ -13,7 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/routing"
 )
 
-// maxPageTime ends a page that is still visiting shards.
+// maxPageTime ends a page that is still visiting shards, or skipping deleted rows.
 const maxPageTime = time.Second
 
 // findReadTimestamp returns the timestamp of a latest read of span: the highest one among the
@@ -58,7 +58,7 @@ func (job *job) serveGet(get *pb.GetRequest, respond Responder) {
 	}
 }
 
-// pageScan fills one page from consecutive shards, all at one timestamp.
+// pageScan fills one page from the pages of consecutive shards, all at one timestamp.
 type pageScan struct {
 	job     *job
 	request *pb.ScanRequest

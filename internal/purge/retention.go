@@ -33,6 +33,9 @@ func (service *Service) readRunningTime(done func(time.Duration)) {
 		if response.Error != nil || page.UnmarshalVT(response.Scan.GetEncodedRows()) != nil {
 			return
 		}
+		if len(page.Rows) == 0 && response.Scan.RemainingSpan != nil {
+			return // The page ended at a limit before the newest mark. The next period repeats it.
+		}
 		current, known := runningTime{seenTime: service.options.Loop.GetMonotonicTime()}, &service.runningTime
 		if len(page.Rows) > 0 {
 			current.stored = parseRunningTime(page.Rows[0])

@@ -42,12 +42,12 @@ func (page *pageContent) serveRequest(view *lsm.View, request *pb.ScanRequest, r
 	defer pageBuilders.Put(builder)
 	var err error
 	if page.isUpdated, err = page.applyChanges(view, request, readTimestamp, builder); !page.isUpdated && err == nil {
-		err = view.Scan(request.Span.GetKeySpan(), readTimestamp, request.Reverse, builder.visitRow)
+		builder.unread, err = view.ScanPage(request.Span.GetKeySpan(), readTimestamp, request.Reverse, builder.visitRow)
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case len(builder.encodedRows) > maxSmallPageBytes:
+	case len(builder.encodedRows) > maxSmallPageBytes || builder.unread != nil:
 		*page = pageContent{}
 		return builder.makeResponse(request, readTimestamp), nil
 	case !page.isUpdated || page.timestamp != readTimestamp:
@@ -87,7 +87,7 @@ func (page *pageContent) applyChanges(view *lsm.View, request *pb.ScanRequest, r
 	}
 	page.mergeRows(changes, builder, request.Reverse)
 	if hasRemaining && !builder.isFull() {
-		err = view.Scan(remaining, readTimestamp, request.Reverse, builder.visitRow)
+		builder.unread, err = view.ScanPage(remaining, readTimestamp, request.Reverse, builder.visitRow)
 	}
 	return true, err
 }

@@ -34,6 +34,8 @@ type pageBuilder struct {
 	oldestTimestamp hlc.Timestamp
 	// deletedRows lists the rows, in a list of changes, that stand for a point delete.
 	deletedRows []int
+	// unread is the rest of the span if the page has ended at the work limit.
+	unread *keyspan.Span
 	// visitRow is addRow, bound once.
 	visitRow func(key, value []byte, timestamp hlc.Timestamp) bool
 }
@@ -48,7 +50,7 @@ var pageBuilders = sync.Pool{New: func() any {
 func acquirePageBuilder(limit int, readTimestamp hlc.Timestamp) *pageBuilder {
 	builder := pageBuilders.Get().(*pageBuilder)
 	builder.encodedRows, builder.rowStarts, builder.deletedRows = builder.encodedRows[:0], builder.rowStarts[:0], builder.deletedRows[:0]
-	builder.limit, builder.oldestTimestamp = limit, readTimestamp
+	builder.limit, builder.oldestTimestamp, builder.unread = limit, readTimestamp, nil
 	return builder
 }
 
@@ -124,6 +126,8 @@ func (builder *pageBuilder) makeResponse(request *pb.ScanRequest, readTimestamp 
 	page.RowCount, page.ReadTimestamp, page.RemainingSpan = uint32(len(builder.rowStarts)), uint64(readTimestamp), nil
 	if builder.isFull() {
 		page.RemainingSpan = makeRemainingSpan(request, bytes.Clone(getRowKey(builder.getRow(len(builder.rowStarts)-1))))
+	} else if builder.unread != nil {
+		page.RemainingSpan = pb.NewSpan(*builder.unread)
 	}
 	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxSmallPageBytes {
 		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
@@ -145,7 +149,7 @@ func RecycleResponse(response *pb.Response) {
 func getRowLimit(request *pb.ScanRequest) int { return int(cmp.Or(request.Limit, pb.DefaultPageRows)) }
 
 // Scan reads one page of a span within the shard at readTimestamp. It reports failures as Get does.
-// The rows of the response must not be modified.
+// A page that ends at the work limit may be short or empty. The rows of the response must not be modified.
 func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestamp) (*pb.Response, error) {
 	return machine.scanPage(request, readTimestamp, machine.pageCache)
 }
@@ -163,7 +167,7 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 	} else {
 		builder := acquirePageBuilder(getRowLimit(request), readTimestamp)
 		defer pageBuilders.Put(builder)
-		err = view.Scan(span, readTimestamp, request.Reverse, builder.visitRow)
+		builder.unread, err = view.ScanPage(span, readTimestamp, request.Reverse, builder.visitRow)
 		response = builder.makeResponse(request, readTimestamp)
 	}
 	if err != nil {

@@ -70,20 +70,6 @@ func (machine *Machine) Get(key []byte, readTimestamp hlc.Timestamp) (*pb.Respon
 	return &pb.Response{Get: response}, nil
 }
 
-// VisitRows calls visit for the rows of span at readTimestamp, in key order, until it returns false.
-// The slices are valid only during the call. A refusal is returned as a *pb.Error.
-func (machine *Machine) VisitRows(span keyspan.Span, readTimestamp hlc.Timestamp, visit func(key, value []byte, timestamp hlc.Timestamp) bool) error {
-	view, failure := machine.acquireView(span, readTimestamp)
-	if failure != nil {
-		return failure
-	}
-	defer view.Release()
-	if err := view.Scan(span, readTimestamp, false, visit); err != nil {
-		return fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
-	}
-	return nil
-}
-
 // Digest summarizes the visible rows of a span. Each field is a sum over rows, so the digests of
 // disjoint spans add up to that of their union.
 type Digest struct {
@@ -93,16 +79,27 @@ type Digest struct {
 // ComputeDigest hashes the key, value and timestamp of each row of span at readTimestamp.
 // A refusal is returned as a *pb.Error.
 func (machine *Machine) ComputeDigest(span keyspan.Span, readTimestamp hlc.Timestamp) (Digest, error) {
-	digest, _, err := machine.ComputeDigestPage(span, readTimestamp, math.MaxUint64)
-	return digest, err
+	var sum Digest
+	for {
+		page, resumeKey, err := machine.ComputeDigestPage(span, readTimestamp, math.MaxUint64)
+		sum = Digest{sum.Hash + page.Hash, sum.RowCount + page.RowCount, sum.ByteCount + page.ByteCount}
+		if span.Start = resumeKey; resumeKey == nil {
+			return sum, err
+		}
+	}
 }
 
-// ComputeDigestPage is ComputeDigest for the first rows of span, of about maxBytes, which is positive.
-// resumeKey is the key of the next row, or nil if there is none.
+// ComputeDigestPage is ComputeDigest for the first rows of span, up to the work limit or about maxBytes, which is positive.
+// resumeKey starts the unread part of span, and is nil if there is none.
 func (machine *Machine) ComputeDigestPage(span keyspan.Span, readTimestamp hlc.Timestamp,
 	maxBytes uint64) (digest Digest, resumeKey []byte, err error) {
+	view, failure := machine.acquireView(span, readTimestamp)
+	if failure != nil {
+		return Digest{}, nil, failure
+	}
+	defer view.Release()
 	var fields [24]byte
-	err = machine.VisitRows(span, readTimestamp, func(key, value []byte, timestamp hlc.Timestamp) bool {
+	unread, err := view.ScanPage(span, readTimestamp, false, func(key, value []byte, timestamp hlc.Timestamp) bool {
 		if digest.ByteCount+digest.RowCount*uint64(len(fields)) >= maxBytes {
 			resumeKey = bytes.Clone(key)
 			return false
@@ -115,5 +112,11 @@ func (machine *Machine) ComputeDigestPage(span keyspan.Span, readTimestamp hlc.T
 		digest.ByteCount += uint64(len(key) + len(value))
 		return true
 	})
-	return digest, resumeKey, err
+	if err != nil {
+		return Digest{}, nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
+	}
+	if unread != nil {
+		resumeKey = unread.Start
+	}
+	return digest, resumeKey, nil
 }

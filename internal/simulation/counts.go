@@ -57,6 +57,8 @@ func (counts Counts) addNode(process *node.Node) {
 		"replica: splits":                           store.Replicas.Splits,
 		"replica: overload refusals":                store.Replicas.RefusedRequests,
 		"store: checkpoints":                        store.Replicas.Checkpoints,
+		"store: pages at the work limit":            uint64(store.Engine.LimitedPageCount),
+		"store: span summaries recorded":            uint64(store.Engine.SummaryCount),
 		"store: compactions":                        uint64(store.Engine.CompactionCount),
 		"store: snapshots installed":                store.InstalledSnapshots,
 		"store: replicas removed":                   store.RemovedReplicas,

@@ -8,6 +8,9 @@ const DefaultSnapshotBytesPerSecond = 64 << 20
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
+	// ScanCacheBytes and PageWorkLimit are those of lsm.Options.
+	ScanCacheBytes int64
+	PageWorkLimit  int
 	// WriteBufferBytes bounds the write buffers, including those being flushed.
 	WriteBufferBytes int64
 	EntryCacheBytes  int64
@@ -28,9 +31,10 @@ type Budgets struct {
 // requests, messages and garbage. The write buffers and the log have an upper bound, because a
 // restart replays them.
 func DivideMemory(memoryBytes int64) Budgets {
-	writeBufferBytes := min(memoryBytes/4, 1<<30)
+	writeBufferBytes, scanCacheBytes := min(memoryBytes/4, 1<<30), memoryBytes/100
 	return Budgets{
-		BlockCacheBytes:        memoryBytes*2/5 - writeBufferBytes,
+		BlockCacheBytes:        memoryBytes*2/5 - writeBufferBytes - scanCacheBytes,
+		ScanCacheBytes:         scanCacheBytes,
 		PageCacheBytes:         memoryBytes / 20,
 		WriteBufferBytes:       writeBufferBytes,
 		EntryCacheBytes:        min(memoryBytes/16, 256<<20),

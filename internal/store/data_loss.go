@@ -184,6 +184,7 @@ func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata,
 		FS:              reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
+		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {

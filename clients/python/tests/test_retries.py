@@ -27,6 +27,8 @@ class Proxy:
     cutoff_count: int = 0
     clock_offset: float = 0
     cutoff_duration: float = 0
+    # If set, each scan returns at most one row, and this runs before its response.
+    after_short_page: Callable[[], object] | None = None
 
     def service(self, details: Any) -> Any:
         return grpc.unary_unary_rpc_method_handler(lambda request, context: self.forward_call(details.method, request, context))
@@ -35,6 +37,10 @@ class Proxy:
         if method.endswith("/GetTimestamp"):
             self.cutoff_count += 1
             self.clock_offset += self.cutoff_duration
+        if method.endswith("/Scan") and self.after_short_page:
+            response = self.channel.unary_unary(method)(request + kv_pb2.ScanRequest(limit=1).SerializeToString())
+            self.after_short_page()
+            return response
         if method.endswith("/Write"):
             self.writes.append(kv_pb2.WriteRequest.FromString(request))
             if self.faults:
@@ -117,3 +123,13 @@ def test_unanswered_write_keeps_its_result_in_the_cluster() -> None:
         pass
     with sequencer.assign_id(requests[2]):
         assert [request.lowest_unanswered_sequence for request in requests] == [1, 1, 3]
+
+
+def test_page_continues_after_short_responses(client: Client, proxy: Proxy, proxied: Client) -> None:
+    keys = [b"short-page/%d" % index for index in range(4)]
+    for key in keys:
+        client.put(key, b"")
+    proxy.after_short_page = lambda: client.delete(keys[1])
+    page = proxied.scan_page(Span.from_prefix(b"short-page/"), limit=3)
+    assert [row.key for row in page.rows] == keys[:3]
+    assert page.remaining_span is not None

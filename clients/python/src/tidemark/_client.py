@@ -35,6 +35,7 @@ from tidemark.proto import kv_pb2, purges_pb2
 
 _MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
+_MAX_PAGE_BYTES = 1 << 20
 
 
 class Client:
@@ -158,9 +159,18 @@ class Client:
             reverse=check_type("reverse", reverse, bool),
             read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
         )
-        response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
-        remaining_span = decode_span(response.remaining_span) if response.HasField("remaining_span") else None
-        return Page([Row(row.key, row.value, row.timestamp) for row in response.rows], response.read_timestamp, remaining_span)
+        rows: list[Row] = []
+        byte_count = 0
+        while True:  # Behind many deleted rows, a response can be short or empty.
+            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
+            rows += [Row(row.key, row.value, row.timestamp) for row in response.rows]
+            byte_count += response.ByteSize()
+            if not response.HasField("remaining_span"):
+                return Page(rows, response.read_timestamp, None)
+            if len(rows) == limit or byte_count >= _MAX_PAGE_BYTES:
+                return Page(rows, response.read_timestamp, decode_span(response.remaining_span))
+            request.span.CopyFrom(response.remaining_span)
+            request.limit, request.read_timestamp = limit - len(rows), response.read_timestamp
 
     def scan(
         self, span: Span, *, limit: int | None = None, reverse: bool = False, read_timestamp: int | datetime | None = None

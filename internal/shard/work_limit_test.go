@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+)
+
+const skippedDeleteCount = 100_000
+
+// applyDeletesBetweenTwoRows returns the keys of the rows.
+func (test *cacheTest) applyDeletesBetweenTwoRows() [][]byte {
+	keys, write := [][]byte{makeChannelKey(0, 0), makeChannelKey(2, 0)}, &pb.WriteRequest{}
+	for _, key := range keys {
+		test.log.addPut(key, []byte("value"))
+	}
+	for sequence := range skippedDeleteCount {
+		write.Mutations = append(write.Mutations, &pb.Mutation{Key: makeChannelKey(1, sequence), Delete: true})
+	}
+	test.log.addWrite(write)
+	test.applyLog(firstShardID, test.log.finishEntry(), true)
+	return keys
+}
+
+func TestPageBehindManyDeletesEndsAtTheWorkLimit(t *testing.T) {
+	for _, isReverse := range []bool{false, true} {
+		test := newCacheTest(t, 0, 16<<20)
+		expected, emptyPageCount := test.applyDeletesBetweenTwoRows(), 0
+		if isReverse {
+			slices.Reverse(expected)
+		}
+		// The cache admits a request on its second arrival, and must not keep a short page as a whole one.
+		test.cache.lockPage(0, &pb.ScanRequest{Span: &pb.Span{}, Reverse: isReverse}, test.log.highest)
+		for range 2 {
+			var actual [][]byte
+			for request := (&pb.ScanRequest{Span: &pb.Span{}, Reverse: isReverse}); request.Span != nil; {
+				response, err := test.machines[firstShardID].scanPage(request, test.log.highest, test.cache)
+				require.NoError(t, err)
+				var page pb.ScanResponse
+				require.NoError(t, page.UnmarshalVT(response.Scan.EncodedRows))
+				for _, row := range page.Rows {
+					actual = append(actual, row.Key)
+				}
+				if request.Span = response.Scan.RemainingSpan; len(page.Rows) == 0 && request.Span != nil {
+					emptyPageCount++
+				}
+			}
+			require.Equal(t, expected, actual)
+		}
+		require.Positive(t, emptyPageCount)
+	}
+}
+
+func TestDigestContinuesAfterTheWorkLimit(t *testing.T) {
+	test := newCacheTest(t, 0, 16<<20)
+	test.applyDeletesBetweenTwoRows()
+	page, resumeKey, err := test.machines[firstShardID].ComputeDigestPage(keyspan.Span{}, test.log.highest, math.MaxUint64)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, page.RowCount)
+	require.NotNil(t, resumeKey)
+	digest, err := test.machines[firstShardID].ComputeDigest(keyspan.Span{}, test.log.highest)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, digest.RowCount)
+}
