@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -24,7 +25,11 @@ type loadedTree struct {
 }
 
 func newLoadedTree(b *testing.B, bufferBytes, cacheBytes int64) *loadedTree {
-	engine, _, err := Open(Options{FS: osfs.New(), Directory: b.TempDir(), BlockCacheBytes: cacheBytes})
+	return newLoadedTreeOn(b, osfs.New(), bufferBytes, cacheBytes)
+}
+
+func newLoadedTreeOn(b *testing.B, fileSystem env.FS, bufferBytes, cacheBytes int64) *loadedTree {
+	engine, _, err := Open(Options{FS: fileSystem, Directory: b.TempDir(), BlockCacheBytes: cacheBytes})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	trees, err := engine.CreateTrees([]TreeSpec{{ShardID: 1}})
