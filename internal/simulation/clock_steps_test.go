@@ -61,20 +61,39 @@ func TestHistoryOutlastsABriefForwardStepOfAllClocks(t *testing.T) {
 	})
 }
 
+func (scenario *scenario) restartAhead(offset time.Duration) {
+	for _, machine := range scenario.machines {
+		machine.setClockOffset(offset)
+	}
+	scenario.powerOffAll()
+	scenario.runFor(3 * time.Second)
+}
+
+func TestShardExplainsARefusalAfterTooManyClientsHadWrongClocks(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, nil)
+	const offset = 24 * time.Hour
+	scenario.restartAhead(offset)
+	for range shard.MaxExpiredClientCount + 1 {
+		scenario.client = scenario.newClient(true, 3*time.Second)
+		scenario.client.clockOffset = offset
+		scenario.putKey(1, 1)
+	}
+	scenario.restartAhead(offset + 2*time.Hour)
+	scenario.correctClocks()
+	scenario.runFor(time.Second)
+	scenario.client = scenario.newClient(true, 3*time.Second)
+	require.NotNil(t, scenario.tryWrite(scenario.makePut(1)))
+	require.Contains(t, scenario.listVoters()[0].node.Store.GetPutRefusal(firstShard), "refuses writes until 2027-01-02T00:00")
+}
+
 func TestWritesResumeAfterIDsOfWrongClocksWereEvicted(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
-		restartAhead := func(offset time.Duration) {
-			for _, machine := range scenario.machines {
-				machine.setClockOffset(offset)
-			}
-			scenario.powerOffAll()
-			scenario.runFor(3 * time.Second)
-		}
-		restartAhead(24 * time.Hour)
+		scenario.restartAhead(24 * time.Hour)
 		evicted := scenario.makePut(1)
 		scenario.client.clockOffset = 24 * time.Hour
 		require.Nil(scenario.t, scenario.tryWrite(evicted))
-		restartAhead(24*time.Hour + 2*time.Hour)
+		scenario.restartAhead(24*time.Hour + 2*time.Hour)
 		scenario.correctClocks()
 		scenario.client.clockOffset = 0
 		scenario.runFor(time.Second)

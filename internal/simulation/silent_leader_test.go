@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -90,4 +91,22 @@ func TestCutoffKeepsALeaderThatAnswersItsFollowers(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Until the successor commits an entry, the frozen leader can log a put, win a later election and commit it.
+func TestCutoffWaitsForTheFirstCommitOfANewLeader(t *testing.T) {
+	runScenario(t, addShardAndMachine, func(scenario *scenario) {
+		leader, gateway := scenario.separateLeaders(), scenario.machines[5]
+		term, resume := scenario.getTerm(leader, firstShard+1), leader.freeze()
+		scenario.world.SetFilter(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+			message, _ := replica.DecodeMessage(payload)
+			return channel != transport.ChannelReplica || message.Shard != firstShard+1 || len(message.Raft.Entries) == 0
+		})
+		scenario.putKey(1, 1)
+		response := scenario.sendOnce(gateway, &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: listAllSpans()}})
+		require.Greater(scenario.t, scenario.getTerm(scenario.machines[0], firstShard+1), term)
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, response.Error.GetCode())
+		resume()
+		leader.resetClock()
+	})
 }
