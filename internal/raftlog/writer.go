@@ -49,7 +49,7 @@ type syncWaiter struct {
 }
 
 // Sync runs done on the loop once everything appended so far is durable. Callbacks run in call
-// order, never within Sync. The write starts at the end of the cycle, or after the one in progress.
+// order, never within Sync. The write starts in env.PhaseSync, or after the one in progress.
 func (log *Log) Sync(done func()) {
 	log.waiters = append(log.waiters, syncWaiter{log.lastSequence, done})
 	log.requestWrite()
@@ -59,7 +59,7 @@ func (log *Log) requestWrite() {
 	log.requestedSequence = log.lastSequence
 	if !log.isSubmitScheduled && !log.isWriting {
 		log.isSubmitScheduled = true
-		log.options.Loop.Defer(env.PhaseSubmit, log.submitCallback)
+		log.options.Loop.Defer(env.PhaseSync, log.submitCallback)
 	}
 }
 

@@ -106,6 +106,7 @@ type Host struct {
 	latencies peerLatencies
 	// successorCounts has, for each peer, the number of led shards in which it is the first successor.
 	successorCounts map[identity.NodeID]int
+	batchingLeaders replicaQueue
 	lazyLeaders     replicaQueue
 	backlog         backlogReader
 
@@ -119,7 +120,7 @@ type Host struct {
 	isDiskFull       bool
 
 	// Method values, bound once to avoid an allocation in each cycle.
-	processChangedFunc, submitAppliesFunc, submitReadsFunc func()
+	closeBatchesFunc, processChangedFunc, submitAppliesFunc, submitReadsFunc func()
 }
 
 // replicaQueue is an ordered set of replicas.
@@ -158,7 +159,8 @@ func NewHost(options HostOptions) *Host {
 	host.successorCounts = make(map[identity.NodeID]int)
 	host.floor = recoverFloor(options.Log)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
-	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit = 8, 16
+	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
+	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 	return host

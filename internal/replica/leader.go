@@ -40,6 +40,8 @@ type leadership struct {
 	batched   []proposal
 	proposed  []proposedEntry
 	admission admissionState
+	// isBatchDue is set if batched does not wait for env.PhaseBatch.
+	isBatchDue bool
 	// crossShardCount counts the batched and proposed commands that add a prepared write.
 	crossShardCount int
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
@@ -163,8 +165,11 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 // advanceLeader proposes, confirms and sends the work of a cycle. Each step's listeners may end the leadership.
 func (replica *Replica) advanceLeader() {
 	leadership := replica.leadership
-	if replica.hasProposal() || leadership.confirmation.isRequested() {
+	isProposalDue := leadership.isBatchDue || leadership.requestedTimestamp > replica.highestLogTimestamp
+	if isProposalDue || leadership.confirmation.isRequested() {
 		replica.choosePromptFollowers()
+	}
+	if isProposalDue {
 		replica.proposeBatch()
 	}
 	if replica.advanceRejoin(); replica.leadership != nil {

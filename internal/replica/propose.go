@@ -2,6 +2,7 @@ package replica
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -96,6 +97,19 @@ func (replica *Replica) addProposal(added proposal, previousSize int) {
 	if leadership.batch.GetSize() >= maxBatchBytes {
 		replica.proposeBatch()
 	}
+	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
+	if host := replica.host; added.write == nil || added.isCrossShard {
+		replica.closeBatch()
+	} else if host.batchingLeaders.addReplica(replica) {
+		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
+	}
+}
+
+// closeBatch makes the batched commands an entry in this cycle.
+func (replica *Replica) closeBatch() {
+	if leadership := replica.leadership; leadership != nil {
+		leadership.isBatchDue = len(leadership.batched) > 0
+	}
 	replica.markChanged()
 }
 
@@ -129,7 +143,7 @@ func (replica *Replica) finishEntry() []byte {
 		leadership.proposed = append(leadership.proposed, proposedEntry{
 			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(),
 		})
-		leadership.batched = make([]proposal, 0, count)
+		leadership.batched, leadership.isBatchDue = make([]proposal, 0, count), false
 	}
 	return leadership.batch.Finish(first)
 }
