@@ -51,6 +51,7 @@ func (cluster *cluster) newClient(isDirect bool, timeout time.Duration) *client 
 }
 
 func (client *client) sendProbe(probe *routing.Probe, done func(route *pb.Route, isAnswered bool)) {
+	client.cluster.counts["client probes"]++
 	target := client.cluster.findMachine(probe.Node)
 	if target == nil {
 		client.cluster.world.Schedule(0, func() { done(nil, false) })
