@@ -13,9 +13,9 @@ const (
 	sustainedPeriodCount = 4
 )
 
-// estimate is a latency at two quantiles. A node's sustained latency is compared with the recent ones of its
-// peers, which rise earlier, so the first node to notice a common slowdown does not appear to be the only slow one.
-type estimate struct{ sustained, recent time.Duration }
+// estimate is a latency's last sample and two of its quantiles. A node's sustained latency is compared with the recent ones
+// of its peers, which rise earlier, so the first node to notice a common slowdown does not appear to be the only slow one.
+type estimate struct{ current, recent, sustained time.Duration }
 
 // estimator follows one latency. It gets one sample per tick.
 type estimator struct {
@@ -30,6 +30,7 @@ func (estimator *estimator) addSample(sample time.Duration) {
 		*maximum = 0
 	}
 	*maximum = max(*maximum, sample)
+	estimator.current = sample
 	estimator.tickCount++
 	sorted := estimator.maxima
 	slices.Sort(sorted[:])

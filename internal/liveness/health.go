@@ -29,14 +29,18 @@ const (
 // latencies has one element for each of slowRestrictions.
 type latencies [len(slowRestrictions)]time.Duration
 
-// slowRestrictions begins with the loop, because the other latencies include the wait for it.
-var slowRestrictions = [...]Restriction{RestrictionSlowLoop, RestrictionSlowDisk, RestrictionSlowNetwork}
+// slowRestrictions are the symptoms of sustained latencies, and stalledRestrictions those of a current one.
+// The peers detect a stalled loop.
+var (
+	slowRestrictions    = [...]Restriction{RestrictionSlowLoop, RestrictionSlowDisk, RestrictionSlowNetwork}
+	stalledRestrictions = [...]Restriction{0, RestrictionDiskStalled, RestrictionSlowNetwork}
+)
 
 // healthReport is what a node tells its peers about itself.
 type healthReport struct {
-	// stall is the longest delay of the loop, which decays over Probation. syncDelay is the age of the log write in progress.
-	stall, syncDelay time.Duration
-	recent           latencies
+	// stall is the longest delay of the loop, which decays over Probation.
+	stall           time.Duration
+	current, recent latencies
 }
 
 // health is the own node's state.
@@ -74,11 +78,10 @@ func (monitor *Monitor) getUptime() time.Duration {
 func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	health, report := &monitor.health, &monitor.health.report
 	if monitor.options.GetSyncDelay != nil {
-		report.syncDelay = monitor.options.GetSyncDelay()
+		health.disk.addSample(monitor.options.GetSyncDelay())
 	}
 	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
 	health.loop.addSample(stall)
-	health.disk.addSample(report.syncDelay)
 	network := monitor.estimateNetwork()
 	monitor.stats.RoundTrip = network.sustained
 
@@ -86,33 +89,32 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	commonStall := monitor.findCommonValue(report.stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })
 	monitor.stats.Timeout = max(Timeout, 2*HeartbeatInterval+toleranceFactor*max(min(report.stall, commonStall), network.recent))
 
-	var observed Restriction
-	var commonSync time.Duration
+	var slow, stalled Restriction
 	for index, own := range [...]estimate{health.loop.estimate, health.disk.estimate, network} {
-		if loopDelay := report.stall + commonStall; slowRestrictions[index] != RestrictionSlowLoop {
-			own = estimate{max(0, own.sustained-loopDelay), max(0, own.recent-commonStall)}
+		// The other latencies include the wait for this loop, and a round trip also that for a peer's.
+		var ownWait, peerWait time.Duration
+		if slowRestrictions[index] != RestrictionSlowLoop {
+			ownWait, peerWait = report.stall, commonStall
 		}
-		report.recent[index] = own.recent
-		common := monitor.findCommonValue(own.recent, func(state *peer) (time.Duration, bool) {
-			return state.report.recent[index], state.isLive
-		})
-		if slowRestrictions[index] == RestrictionSlowDisk {
-			commonSync = common
+		report.current[index], report.recent[index] = own.current, max(0, own.recent-peerWait)
+		commonRecent := monitor.findCommonLatency(func(report *healthReport) time.Duration { return report.recent[index] })
+		commonCurrent := monitor.findCommonLatency(func(report *healthReport) time.Duration { return report.current[index] })
+		if slow == 0 && own.sustained-ownWait-peerWait > toleranceFactor*commonRecent+latencyMargin {
+			slow = slowRestrictions[index]
 		}
-		if observed == 0 && own.sustained > toleranceFactor*common+latencyMargin {
-			observed = slowRestrictions[index]
+		// What makes no progress counts as soon as a silent loop would.
+		if own.current-ownWait > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonCurrent, commonRecent, peerWait)) {
+			stalled |= stalledRestrictions[index]
 		}
 	}
-	monitor.updateProbation(observed)
+	monitor.updateProbation(slow)
+	return health.symptoms | stalled
+}
 
-	// A sync that makes no progress counts as soon as a silent loop would.
-	commonDelay := monitor.findCommonValue(report.syncDelay, func(state *peer) (time.Duration, bool) {
-		return state.report.syncDelay, state.isLive
+func (monitor *Monitor) findCommonLatency(getValue func(*healthReport) time.Duration) time.Duration {
+	return monitor.findCommonValue(getValue(&monitor.health.report), func(state *peer) (time.Duration, bool) {
+		return getValue(&state.report), state.isLive
 	})
-	if report.syncDelay > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonDelay, commonSync, report.stall)) {
-		return health.symptoms | RestrictionDiskStalled
-	}
-	return health.symptoms
 }
 
 func decayStall(stall time.Duration) time.Duration {
@@ -136,6 +138,7 @@ func (monitor *Monitor) estimateNetwork() estimate {
 		return values[len(values)/2]
 	}
 	return estimate{
+		current:   findMedian(func(peer estimate) time.Duration { return peer.current }),
 		sustained: findMedian(func(peer estimate) time.Duration { return peer.sustained }),
 		recent:    findMedian(func(peer estimate) time.Duration { return peer.recent }),
 	}

@@ -35,7 +35,7 @@ func (restrictions Restriction) ListNames() (names []string) {
 	return names
 }
 
-const heartbeatBytes = 82
+const heartbeatBytes = 98
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -63,7 +63,7 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(message.wallTime))
 	for _, value := range [...]time.Duration{
 		message.sendTime, message.echoTime, message.holdDelay, message.silence,
-		report.stall, report.syncDelay, report.recent[0], report.recent[1], report.recent[2],
+		report.stall, report.current[0], report.current[1], report.current[2], report.recent[0], report.recent[1], report.recent[2],
 	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
 	}
@@ -84,7 +84,9 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		holdDelay:    readDuration(26),
 		silence:      readDuration(34),
 		report: healthReport{
-			stall: readDuration(42), syncDelay: readDuration(50), recent: latencies{readDuration(58), readDuration(66), readDuration(74)},
+			stall:   readDuration(42),
+			current: latencies{readDuration(50), readDuration(58), readDuration(66)},
+			recent:  latencies{readDuration(74), readDuration(82), readDuration(90)},
 		},
 	}
 	return message, message.silence >= 0

@@ -89,7 +89,7 @@ type peer struct {
 	// roundTrip includes the wait for both loops. roundTripSample is the longest one since the last tick.
 	roundTrip       estimator
 	roundTripSample time.Duration
-	// upTime is this node's uptime when the peer last came up, restarted or had a stalled disk, or zero.
+	// upTime is this node's uptime when the peer last came up, restarted or became degraded, or zero.
 	upTime time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
 	wallOrigin hlc.Timestamp
@@ -400,7 +400,7 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 		monitor.sendHeartbeat(state, false)
 	}
 
-	if hasRestarted || message.restrictions&RestrictionDiskStalled != 0 {
+	if hasRestarted || haveRestrictionsChanged && message.restrictions&RestrictionsDegraded != 0 {
 		state.upTime = monitor.getUptime()
 	}
 	if hasRestarted {

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// degradation makes a running machine slow, until repair is called.
+type degradation struct {
+	name  string
+	start func(target *machine) (repair func())
+}
+
+func listDegradations() []degradation {
+	return []degradation{
+		{"delay of 100 ms", func(target *machine) func() {
+			return target.setSendLatency(simenv.Latency{Min: 100 * time.Millisecond, Max: 101 * time.Millisecond})
+		}},
+		// TCP turns a lost packet into a delay of all later ones.
+		{"loss of 20%", func(target *machine) func() {
+			return target.setSendLatency(simenv.Latency{Max: time.Millisecond, TailProbability: 0.2, TailMax: 400 * time.Millisecond})
+		}},
+		{"stops of 350 ms", (*machine).stopEachSecond},
+		{"slow disk", func(target *machine) func() {
+			target.setSyncDuration(150 * time.Millisecond)
+			return func() { target.setSyncDuration(0) }
+		}},
+		{"slow link", (*machine).limitBandwidth},
+	}
+}
+
+func (machine *machine) setSendLatency(latency simenv.Latency) (repair func()) {
+	for _, peer := range machine.cluster.machines {
+		machine.cluster.world.SetLinkConditions(machine.id, peer.id, simenv.Conditions{Latency: latency})
+	}
+	return machine.cluster.world.Heal
+}
+
+func (machine *machine) stopEachSecond() (repair func()) {
+	world, process, isRepaired := machine.cluster.world, machine.process, false
+	var stop func()
+	stop = func() {
+		if !isRepaired {
+			process.Pause()
+			world.Schedule(350*time.Millisecond, process.Resume)
+			world.Schedule(time.Second, stop)
+		}
+	}
+	stop()
+	return func() { isRepaired = true }
+}
+
+// limitBandwidth queues what the machine sends. The link carries a follower's traffic, but not a leader's.
+func (machine *machine) limitBandwidth() (repair func()) {
+	const bytesPerSecond = 25_000
+	var queueEndTime time.Duration
+	id := machine.id
+	return machine.cluster.world.AddInterceptor(func(from, _ identity.NodeID, _ transport.Channel, payload []byte) (time.Duration, bool) {
+		if from != id {
+			return 0, false
+		}
+		now := machine.cluster.getTime()
+		queueEndTime = max(queueEndTime, now) + time.Duration(len(payload))*time.Second/bytesPerSecond
+		return queueEndTime - now, false
+	})
+}

@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// timedLoad sends puts to every shard at a fixed rate, with the Go client's backoffs, and records their latencies.
+type timedLoad struct {
+	*scenario
+	clients []*client
+	// latencies receives those of the puts that start while it is set.
+	latencies *[]time.Duration
+	isStopped bool
+}
+
+func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
+	t.Parallel()
+	configure := func(parameters *parameters) { parameters.shardCount, parameters.isBalancing = 10, true }
+	for seed := range uint64(3) {
+		runScript(t, seed, configure, func(scenario *scenario) {
+			load := &timedLoad{scenario: scenario, latencies: new([]time.Duration)}
+			for range clientCount {
+				client := scenario.newClient(true, 12*time.Second)
+				client.backoffFactor, client.pathDelays = 1, map[identity.NodeID]time.Duration{}
+				load.clients = append(load.clients, client)
+			}
+			require.True(t, scenario.waitUntil(func() bool {
+				return !slices.ContainsFunc(scenario.machines, func(machine *machine) bool { return machine.countDataLeaderships() == 0 })
+			}, 10*time.Second))
+			load.sendPuts()
+			scenario.runFor(drawDuration(scenario.random, time.Second, 2*time.Second))
+			script(load)
+			load.isStopped = true
+		})
+	}
+}
+
+func (load *timedLoad) sendPuts() {
+	if load.isStopped {
+		return
+	}
+	load.world.Schedule(drawInterval(load.random, 4*time.Millisecond), load.sendPuts)
+	latencies, startTime := load.latencies, load.getTime()
+	put := load.makePut(load.random.IntN(load.keyCount))
+	drawElement(load.random, load.clients...).runWrite(put, cutoffFromClient, func(failure *pb.Error) {
+		require.Nil(load.t, failure)
+		*latencies = append(*latencies, load.getTime()-startTime)
+	})
+}
+
+// measureFor runs for duration. Its result returns a quantile of the puts that started meanwhile and have ended.
+func (load *timedLoad) measureFor(duration time.Duration) (getQuantile func(quantile float64) time.Duration) {
+	latencies := new([]time.Duration)
+	load.latencies = latencies
+	load.runFor(duration)
+	load.latencies = new([]time.Duration)
+	return func(quantile float64) time.Duration {
+		require.True(load.t, load.runUntil(func() bool { return load.history.activeCount == 0 }, time.Minute), load.failure)
+		slices.Sort(*latencies)
+		return (*latencies)[int(quantile*float64(len(*latencies)-1))]
+	}
+}
+
+func (load *timedLoad) requireAtMost(name string, actual, limit time.Duration) {
+	load.t.Helper()
+	load.t.Logf("%s: %v, limit %v", name, actual.Round(100*time.Microsecond), limit.Round(100*time.Microsecond))
+	require.LessOrEqual(load.t, actual, limit, name)
+}
+
+func (machine *machine) countDataLeaderships() (count int) {
+	for _, info := range machine.node.Store.ListReplicas() {
+		if info.IsLeader && info.Descriptor.GetShardID() != identity.DirectoryShardID {
+			count++
+		}
+	}
+	return count
+}
+
+// requireSmallCost checks the latencies for 10 s after startFault.
+func (load *timedLoad) requireSmallCost(startFault func()) {
+	healthy := load.measureFor(3 * time.Second)
+	startFault()
+	early, late := load.measureFor(5*time.Second), load.measureFor(5*time.Second)
+	load.requireAtMost("longest write", max(early(1), late(1)), time.Second)
+	load.requireAtMost("p99 from 5 s on", late(0.99), healthy(0.99)*3/2)
+}
+
+func TestDegradedNodesCostAlmostNothing(t *testing.T) {
+	degradations := listDegradations()
+	for index, first := range degradations {
+		for _, selected := range [][]degradation{{first}, {first, first}, {first, degradations[(index+1)%len(degradations)]}} {
+			t.Run(fmt.Sprint(len(selected), " ", first.name, ", ", selected[len(selected)-1].name), func(t *testing.T) {
+				runTimedScenario(t, 1, func(load *timedLoad) {
+					order := load.random.Perm(founderCount)
+					var repairs []func()
+					load.requireSmallCost(func() {
+						for index, fault := range selected {
+							repairs = append(repairs, fault.start(load.machines[order[index]]))
+						}
+					})
+					for index, machineIndex := range order {
+						machine, isFaulty := load.machines[machineIndex], index < len(selected)
+						require.Equal(t, isFaulty, machine.node.Liveness.IsDegraded(machine.id), "node %d is degraded", machine.id)
+						require.Equal(t, isFaulty, machine.countDataLeaderships() == 0, "node %d leads no shard", machine.id)
+					}
+					for _, repair := range repairs {
+						repair()
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestClientGoesAroundItsFaultyPathToALeader(t *testing.T) {
+	for _, delay := range []time.Duration{200 * time.Millisecond, forever} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runTimedScenario(t, 1, func(load *timedLoad) {
+				client, target := load.clients[0], drawElement(load.random, load.machines...)
+				load.requireSmallCost(func() { client.pathDelays[target.id] = delay })
+				require.True(t, client.IsBypassed(target.id))
+				clear(client.pathDelays)
+				require.True(t, load.waitUntil(func() bool { return !client.IsBypassed(target.id) }, 7*time.Second))
+			})
+		})
+	}
+}
+
+func TestFailedNodesDelayNoWriteForLong(t *testing.T) {
+	faults := map[string]func(*timedLoad, *machine) (repair func()){
+		"kill": func(_ *timedLoad, target *machine) func() {
+			target.kill(forever)
+			return func() { target.scheduleStart(0) }
+		},
+		"pause": func(_ *timedLoad, target *machine) func() { return injectLastingFault(target, FaultPause) },
+		"cut":   func(_ *timedLoad, target *machine) func() { return injectLastingFault(target, FaultIsolation) },
+		"disk": func(_ *timedLoad, target *machine) func() {
+			target.process.SetStalled(env.TaskLog, true)
+			return func() { target.process.SetStalled(env.TaskLog, false) }
+		},
+	}
+	for _, test := range []struct {
+		faults []string
+		limit  time.Duration
+	}{
+		{[]string{"kill"}, 100}, {[]string{"pause"}, 500}, {[]string{"cut"}, 500}, {[]string{"disk"}, 500},
+		{[]string{"kill", "kill"}, 600}, {[]string{"kill", "pause"}, 600}, {[]string{"kill", "cut"}, 600},
+		{[]string{"pause", "pause"}, 600}, {[]string{"pause", "cut"}, 600}, {[]string{"cut", "cut"}, 600},
+	} {
+		t.Run(fmt.Sprint(test.faults), func(t *testing.T) {
+			runTimedScenario(t, 1, func(load *timedLoad) {
+				order := load.random.Perm(founderCount)
+				var repairs []func()
+				before := load.measureFor(100 * time.Millisecond)
+				for index, name := range test.faults {
+					repairs = append(repairs, faults[name](load, load.machines[order[index]]))
+				}
+				during := load.measureFor(2 * time.Second)
+				load.requireAtMost("longest write", max(before(1), during(1)), test.limit*time.Millisecond)
+				for _, repair := range repairs {
+					repair()
+				}
+				load.requireAtMost("longest write after the return", load.measureFor(2*time.Second)(1), 150*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestPauseOfAllNodesCausesNoDemotionAndFewProbes(t *testing.T) {
+	runTimedScenario(t, 100, func(load *timedLoad) {
+		healthy := load.measureFor(2 * time.Second)
+		probeCount := load.counts["client probes"]
+		for _, machine := range load.machines {
+			machine.process.Pause()
+			load.world.Schedule(time.Second, machine.process.Resume)
+		}
+		during := load.measureFor(1100 * time.Millisecond)
+		load.requireAtMost("p99 from 100 ms after the pause", load.measureFor(2*time.Second)(0.99), healthy(0.99)*3/2)
+		load.requireAtMost("longest write", during(1), 1100*time.Millisecond)
+		// A client probes a node once as a suspect, and as a follower only until it finds it silent.
+		require.LessOrEqual(t, load.counts["client probes"]-probeCount, uint64(2*founderCount*len(load.clients)))
+		for _, machine := range load.machines {
+			require.Zero(t, machine.node.Liveness.GetStats().DemotionCount)
+		}
+	})
+}
