@@ -9,7 +9,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
 )
@@ -20,17 +19,8 @@ const (
 	stuckRunCount = unevenRunCount
 	// unevenRunCount is how many consecutive runs see a small imbalance before leaderships move.
 	unevenRunCount = 4
-	// A split whose colder half gets less than this share of the requests did not divide the load.
-	minEffectiveSplitShare = 0.05
-	minSplitBackoff        = 2 * time.Second
-	maxSplitBackoff        = 2 * time.Minute
 	sizeSplitInterval      = 10 * time.Second
 	maxActiveSplitCount    = 8
-	// stableDelay is how long a node that was down or could not lead gets no leaderships. An
-	// overloaded node would otherwise get back the load that it has just lost.
-	stableDelay = 10 * time.Second
-	// startupPeriod exempts the peers that come up just after this node, as in a new cluster.
-	startupPeriod = 2 * time.Second
 	// The service counts as dedicatedLoadFactor times a node's leader load.
 	dedicatedLoadFactor = 4
 )
@@ -48,32 +38,12 @@ type balancer struct {
 	hotRuns, stuckRuns int
 	// unevenRuns counts the consecutive runs that found a peer for a transfer.
 	unevenRuns int
-	// recentSplits holds the halves of splits by load that are not measured yet. Ascending keys put
-	// all load on the upper half, and shards never merge, so such splits back off.
-	recentSplits      [][2]identity.ShardID
-	loadSplitBackoff  time.Duration
-	nextLoadSplitTime time.Duration
-	// stableTimes holds the end of stableDelay for the peers, and this node, that are within it.
-	stableTimes map[identity.NodeID]time.Duration
 }
 
 func newBalancer(directory *Directory) *balancer {
-	balancer := &balancer{
+	return &balancer{
 		Directory: directory, splitting: map[identity.ShardID]bool{}, nextSizeSplitTimes: map[identity.ShardID]time.Duration{},
-		stableTimes: map[identity.NodeID]time.Duration{},
 	}
-	startTime := directory.options.Loop.GetMonotonicTime()
-	directory.options.Liveness.Subscribe(func(node identity.NodeID, _ liveness.Event) {
-		if now := directory.options.Loop.GetMonotonicTime(); now-startTime > startupPeriod {
-			balancer.stableTimes[node] = now + stableDelay
-		}
-	})
-	return balancer
-}
-
-// canReceiveLeaderships reports whether node can lead, and has been able to for stableDelay.
-func (balancer *balancer) canReceiveLeaderships(node identity.NodeID) bool {
-	return balancer.options.Liveness.CanLead(node) && balancer.stableTimes[node] <= balancer.options.Loop.GetMonotonicTime()
 }
 
 // isDedicatedLeader reports whether this node runs the service for so many nodes that it should lead no data shard.
@@ -113,15 +83,27 @@ func (balancer *balancer) run(leaders []store.ReplicaInfo) {
 	if balancer.options.Tuning.DisableBalancing || balancer.clusterLoad.GetNodeCount() < 2 {
 		return
 	}
-	balancer.checkRecentSplits()
 	transfers := balancer.planTransfers(shards)
 	balancer.offerTransfers(transfers)
 	shards = slices.DeleteFunc(shards, func(replica store.ReplicaInfo) bool {
 		return slices.ContainsFunc(transfers, func(transfer placement.Transfer) bool { return transfer.ShardID == replica.Descriptor.GetShardID() })
 	})
-	now := balancer.options.Loop.GetMonotonicTime()
-	maps.DeleteFunc(balancer.stableTimes, func(_ identity.NodeID, stableTime time.Duration) bool { return stableTime <= now })
-	balancer.splitByLoad(shards, len(transfers) > 0 || len(balancer.stableTimes) > 0)
+	balancer.splitByLoad(shards, len(transfers) > 0 || slices.ContainsFunc(balancer.peerLoads, func(peer *directorypb.PeerLoad) bool {
+		monitor, node := balancer.options.Liveness, identity.NodeID(peer.NodeId)
+		return monitor.IsLive(node) && !monitor.IsStable(node)
+	}))
+}
+
+// getVoterLoad returns the mean load of the nodes that could lead a shard's halves, or the cluster's mean if that is higher.
+// The cluster's mean alone includes nodes that have no replica yet.
+func (balancer *balancer) getVoterLoad(descriptor *pb.ShardDescriptor) placement.LeaderLoad {
+	sum, count := balancer.meter.load.GetWeight(), 1.0
+	for _, peer := range balancer.peerLoads {
+		if node := identity.NodeID(peer.NodeId); descriptor.FindReplica(node).IsVoter() && balancer.options.Liveness.CanLead(node) {
+			sum, count = sum+convertPeerLoad(peer).GetWeight(), count+1
+		}
+	}
+	return placement.LeaderLoad{RequestRate: max(sum/count, balancer.getMeanLoad().GetWeight())}
 }
 
 func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
@@ -154,7 +136,8 @@ func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfe
 		if placement.IsHotShard(getRate(shardID), mean) {
 			hotIDs = append(hotIDs, shardID)
 		}
-		if placement.IsDivisible(getRate(shardID), mean) {
+		if placement.IsDivisible(getRate(shardID), mean) &&
+placement.NeedsFinerShards(balancer.meter.load, balancer.getVoterLoad(replica.Descriptor)) {
 			divisibleIDs = append(divisibleIDs, shardID)
 		}
 	}
@@ -163,11 +146,8 @@ func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfe
 		balancer.hotRuns = 0
 	}
 	balancer.stuckRuns++
-	if expectsTransfers || !placement.NeedsFinerShards(balancer.meter.load, mean) {
+	if expectsTransfers || len(divisibleIDs) == 0 {
 		balancer.stuckRuns = 0
-	}
-	if balancer.options.Loop.GetMonotonicTime() < balancer.nextLoadSplitTime {
-		return
 	}
 	if balancer.hotRuns >= hotRunCount {
 		for _, shardID := range hotIDs {
@@ -191,29 +171,8 @@ func (balancer *balancer) splitAtLoadMedian(shardID identity.ShardID) bool {
 	if len(key) == 0 {
 		return false
 	}
-	balancer.splitShard(shardID, [][]byte{key}, "load", func(childIDs []identity.ShardID, failure *pb.Error) {
-		if failure == nil {
-			balancer.recentSplits = append(balancer.recentSplits, [2]identity.ShardID{shardID, childIDs[0]})
-		}
-	})
+	balancer.splitShard(shardID, [][]byte{key}, "load", func([]identity.ShardID, *pb.Error) {})
 	return true
-}
-
-func (balancer *balancer) checkRecentSplits() {
-	meter := balancer.meter
-	for _, halves := range balancer.recentSplits {
-		if !meter.isMeasured(halves[0]) || !meter.isMeasured(halves[1]) {
-			continue
-		}
-		lower, upper := meter.getRequestRate(halves[0]), meter.getRequestRate(halves[1])
-		if min(lower, upper) >= minEffectiveSplitShare*(lower+upper) {
-			balancer.loadSplitBackoff = 0
-			continue
-		}
-		balancer.loadSplitBackoff = min(max(2*balancer.loadSplitBackoff, minSplitBackoff), maxSplitBackoff)
-		balancer.nextLoadSplitTime = balancer.options.Loop.GetMonotonicTime() + balancer.loadSplitBackoff
-	}
-	balancer.recentSplits = nil
 }
 
 // splitShard allocates shard IDs and splits a shard that this node leads.
@@ -252,7 +211,7 @@ func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.
 	isUrgent := false
 	for _, peer := range balancer.peerLoads {
 		node, load := identity.NodeID(peer.NodeId), convertPeerLoad(peer)
-		if balancer.canReceiveLeaderships(node) && placement.ShouldTransfer(own, load, mean, 0) {
+		if balancer.options.Liveness.IsStable(node) && placement.ShouldTransfer(own, load, mean, 0) {
 			peerLoads[node], isUrgent = load, isUrgent || placement.IsUrgentTransfer(own, load, mean)
 		}
 	}
@@ -318,7 +277,7 @@ func (balancer *balancer) handleOffer(offer *directorypb.LeadershipOffer, respon
 
 func (balancer *balancer) acceptOffer(offer *directorypb.LeadershipOffer) (acceptedIDs []uint64) {
 	options := &balancer.options
-	if !balancer.canReceiveLeaderships(options.NodeID) || balancer.isDedicatedLeader() {
+	if !options.Liveness.CanLead(options.NodeID) || balancer.isDedicatedLeader() {
 		return nil
 	}
 	isVerified := map[uint64]bool{}

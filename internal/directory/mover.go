@@ -94,11 +94,9 @@ func (mover *mover) makeTopology() *placement.Topology {
 	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
 	for index, id := range mover.catalog.nodeIDs {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
-		// A node that has lost its copysets does not get another repair delay from a new service.
-		isOverdue := now-mover.nodes[id].reportTime > mover.options.Tuning.RepairDelay || (len(isMember) > 0 && !isMember[id])
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
-			IsLeaving: !IsActive(record) || (summary == nil && isOverdue),
+			IsLeaving: !IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
 			IsFull:    summary.GetIsDiskFull(),
 		}
 		if mover.nodes[id].addressCheck.failure != "" { // Like a full node, it keeps its replicas and receives none.

@@ -66,12 +66,12 @@ func TestNewClusterSpreadsLoadWithFewShards(t *testing.T) {
 	require.LessOrEqual(t, len(cluster.listDescriptors())-1, shardCount+1)
 }
 
-func TestAscendingKeysDoNotSplitWithoutEnd(t *testing.T) {
+func TestAscendingKeysCauseNoSplit(t *testing.T) {
 	cluster := newTestCluster(t, 5, directory.Tuning{})
 	index := 0
 	cluster.startLoad(1000, func() []byte { index++; return makeKey(index) })
 	cluster.world.RunFor(time.Minute)
-	require.LessOrEqual(t, len(cluster.listDescriptors())-1, 8)
+	require.Equal(t, 1, len(cluster.listDescriptors())-1)
 }
 
 func TestShardsSplitBySize(t *testing.T) {

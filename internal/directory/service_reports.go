@@ -27,6 +27,7 @@ type nodeState struct {
 	// recordSequence is the last record that the node had when it made the report.
 	recordSequence uint64
 	addressCheck   addressCheck
+	faults faultPeriod
 }
 
 func (service *service) getReportTimeout() time.Duration {
@@ -64,6 +65,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	}
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
+	service.observeFaults(state, report.Summary)
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
 	if report.Erasure.GetServiceId() != service.id {
 		state.erasure = nil

@@ -86,11 +86,11 @@ func (machine *machine) countDataLeaderships() (count int) {
 }
 
 // requireSmallCost checks the latencies for 10 s after startFault.
-func (load *timedLoad) requireSmallCost(startFault func()) {
+func (load *timedLoad) requireSmallCost(maxLatency time.Duration, startFault func()) {
 	healthy := load.measureFor(3 * time.Second)
 	startFault()
 	early, late := load.measureFor(5*time.Second), load.measureFor(5*time.Second)
-	load.requireAtMost("longest write", max(early(1), late(1)), time.Second)
+	load.requireAtMost("longest write", max(early(1), late(1)), maxLatency)
 	load.requireAtMost("p99 from 5 s on", late(0.99), healthy(0.99)*3/2)
 }
 
@@ -102,14 +102,15 @@ func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 				runTimedScenario(t, 1, func(load *timedLoad) {
 					order := load.random.Perm(founderCount)
 					var repairs []func()
-					load.requireSmallCost(func() {
+					load.requireSmallCost(max(first.maxLatency, selected[len(selected)-1].maxLatency), func() {
 						for index, fault := range selected {
 							repairs = append(repairs, fault.start(load.machines[order[index]]))
 						}
 					})
-					for index, machineIndex := range order {
+observer := load.machines[order[founderCount-1]].node.Liveness
+for index, machineIndex := range order {
 						machine, isFaulty := load.machines[machineIndex], index < len(selected)
-						require.Equal(t, isFaulty, machine.node.Liveness.IsDegraded(machine.id), "node %d is degraded", machine.id)
+						require.Equal(t, isFaulty, !observer.IsStable(machine.id), "node %d is demoted", machine.id)
 						require.Equal(t, isFaulty, machine.countDataLeaderships() == 0, "node %d leads no shard", machine.id)
 					}
 					for _, repair := range repairs {
@@ -126,7 +127,7 @@ func TestClientGoesAroundItsFaultyPathToALeader(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			runTimedScenario(t, 1, func(load *timedLoad) {
 				client, target := load.clients[0], drawElement(load.random, load.machines...)
-				load.requireSmallCost(func() { client.pathDelays[target.id] = delay })
+				load.requireSmallCost(time.Second, func() { client.pathDelays[target.id] = delay })
 				require.True(t, client.IsBypassed(target.id))
 				clear(client.pathDelays)
 				require.True(t, load.waitUntil(func() bool { return !client.IsBypassed(target.id) }, 7*time.Second))

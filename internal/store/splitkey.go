@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -23,7 +24,11 @@ const (
 )
 
 // requestExtent holds the lowest and the highest key that a request names.
-type requestExtent struct{ lowest, highest []byte }
+type requestExtent struct {
+lowest, highest []byte
+// sequence is the request's position among the shard's.
+sequence uint64
+}
 
 // loadSamples counts a shard's requests and remembers the extents of some.
 type loadSamples struct {
@@ -45,6 +50,7 @@ func (load *loadSamples) recordRequest(key []byte, request *pb.Request) {
 	default:
 		return
 	}
+	sample.sequence = load.requestCount
 	highest := key
 	for _, mutation := range request.Write.GetMutations() {
 		if bytes.Compare(mutation.Key, highest) > 0 {
@@ -81,6 +87,12 @@ func (load *loadSamples) findSplitKey() (best []byte) {
 		if key != nil && !load.dividesRequests(key) && (sideCount > bestSideCount || (sideCount == bestSideCount && len(key) < len(best))) {
 			best, bestSideCount = key, sideCount
 		}
+	}
+	// Ascending keys divide evenly in hindsight, but the latest requests, like all future ones, are on one side.
+	slices.SortFunc(extents, func(left, right requestExtent) int { return cmp.Compare(right.sequence, left.sequence) })
+	isBelow := func(extent requestExtent) bool { return bytes.Compare(extent.lowest, best) < 0 }
+	if !slices.ContainsFunc(extents[:minSideSampleCount], func(extent requestExtent) bool { return isBelow(extent) != isBelow(extents[0]) }) {
+		return nil
 	}
 	return best
 }

@@ -919,8 +919,11 @@ type NodeSummary struct {
 	IsDraining bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	// The replicas that neither vote nor answer until they have caught up.
 	UnverifiedShardIds []uint64 `protobuf:"varint,10,rep,packed,name=unverified_shard_ids,json=unverifiedShardIds,proto3" json:"unverified_shard_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node is much slower than its peers.
+	IsDegraded    bool   `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	BootId        uint64 `protobuf:"fixed64,12,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1028,6 +1031,20 @@ func (x *NodeSummary) GetUnverifiedShardIds() []uint64 {
 		return x.UnverifiedShardIds
 	}
 	return nil
+}
+
+func (x *NodeSummary) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *NodeSummary) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
 }
 
 // ShardUsage is measured by the shard's leader.
@@ -2409,7 +2426,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\x93\x03\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xcd\x03\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -2424,7 +2441,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vis_draining\x18\t \x01(\bR\n" +
 	"isDraining\x120\n" +
 	"\x14unverified_shard_ids\x18\n" +
-	" \x03(\x04R\x12unverifiedShardIds\"`\n" +
+	" \x03(\x04R\x12unverifiedShardIds\x12\x1f\n" +
+	"\vis_degraded\x18\v \x01(\bR\n" +
+	"isDegraded\x12\x17\n" +
+	"\aboot_id\x18\f \x01(\x06R\x06bootId\"`\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
