@@ -10,6 +10,11 @@ import (
 // failoverLoadShare is the share of the peak load under which leaders fail.
 const failoverLoadShare = 0.8
 
+// returnLimitMs is the longest write while failed nodes return.
+const returnLimitMs = 150
+
+const demotionCounter = "liveness_demotion_count"
+
 // failover is a fault of the hottest shard's leader, and perhaps of one other node.
 type failover struct {
 	name, summary string
@@ -19,18 +24,18 @@ type failover struct {
 
 func init() {
 	for _, fault := range []failover{
-		{"leader-kill", "SIGKILL of a leader", 300, func(harness *Harness, _ int, leader, _ *local.Node) { harness.KillNodes(leader) }},
-		{"leader-pause", "SIGSTOP of a leader", 800, func(harness *Harness, _ int, leader, _ *local.Node) { harness.PauseNodes(leader) }},
-		{"leader-partition", "A leader cut off from its peers", 800, injectPartition},
-		{"stalled-disk", "A stalled disk costs a node its leaderships", 800, injectDiskStall},
-		{"two-nodes", "A leader and another node fail at once", 800, injectTwoFailures},
+		{"leader-kill", "SIGKILL of a leader", 100, func(harness *Harness, _ int, leader, _ *local.Node) { harness.KillNodes(leader) }},
+		{"leader-pause", "SIGSTOP of a leader", 500, func(harness *Harness, _ int, leader, _ *local.Node) { harness.PauseNodes(leader) }},
+		{"leader-partition", "A leader cut off from its peers", 500, injectPartition},
+		{"stalled-disk", "A stalled disk costs a node its leaderships", 500, injectDiskStall},
+		{"two-nodes", "A leader and another node fail at once", 600, injectTwoFailures},
 	} {
 		registerScenario(Scenario{
 			Name: fault.name, Summary: fmt.Sprintf("%s; at 80%% of peak load no write waits over %.0f ms", fault.summary, fault.limitMs),
 			Run: fault.runRounds, HasShortForm: true,
 		})
 	}
-	registerScenario(Scenario{Name: "steady", Summary: "No election happens at peak load without a fault", Run: runSteady})
+	registerScenario(Scenario{Name: "steady", Summary: "No election or demotion happens at peak load without a fault", Run: runSteady})
 }
 
 // injectPartition blocks both directions, then only what the leader sends, then only what it receives.
@@ -81,13 +86,12 @@ func (fault failover) runRounds(harness *Harness) {
 		harness.Sleep(selectSize(harness, 3*time.Second, time.Second))
 		during := window.Stop()
 
-		// A write that the fault blocks ends in this window, so the limit applies to both.
 		window = harness.Runner.StartWindow()
 		harness.RestoreCluster()
 		harness.Sleep(selectSize(harness, 4*time.Second, 200*time.Millisecond))
 		after := window.Stop()
 		harness.ExpectTimedAtMost(fmt.Sprintf("fault_%d_longest_write_ms", round+1), during.LongestWriteMs, fault.limitMs)
-		harness.ExpectTimedAtMost(fmt.Sprintf("return_%d_longest_write_ms", round+1), after.LongestWriteMs, fault.limitMs)
+		harness.ExpectTimedAtMost(fmt.Sprintf("return_%d_longest_write_ms", round+1), after.LongestWriteMs, returnLimitMs)
 		harness.ExpectTimedAtLeast(fmt.Sprintf("round_%d_share_of_offered_rows", round+1),
 			float64(during.RowCount+after.RowCount)/(during.Seconds+after.Seconds)/rate, 0.9)
 		harness.ExpectNoErrors(during)
@@ -104,6 +108,7 @@ func runSteady(harness *Harness) {
 	initialCount := harness.SumCounter(counterName, harness.Cluster.Nodes...)
 	measurement := harness.MeasureLoad(harness.getDuration(time.Minute))
 	harness.ExpectAtMost("election_count", harness.SumCounter(counterName, harness.Cluster.Nodes...)-initialCount, 0)
+	harness.ExpectAtMost("demotion_count", harness.SumCounter(demotionCounter, harness.Cluster.Nodes...), 0)
 	harness.RecordMetric("rows_per_second", measurement.RowsPerSecond)
 	harness.RecordMetric("longest_write_ms", measurement.LongestWriteMs)
 	harness.ExpectNoErrors(measurement)

@@ -13,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/server"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 const (
@@ -28,6 +29,9 @@ type Faults struct {
 	BlockedSenders, BlockedReceivers NodeSet
 	ClockOffset                      atomic.Int64
 	SyncDelay                        atomic.Int64
+	// The peer messages to SlowReceivers have SendDelay, LossPercent and, if it is positive, SendBytesPerSecond.
+	SlowReceivers                              NodeSet
+	SendDelay, LossPercent, SendBytesPerSecond atomic.Int64
 	// IsDiskStalled blocks every write and sync.
 	IsDiskStalled atomic.Bool
 	// FailsSync makes every sync return EIO.
@@ -79,6 +83,10 @@ func (faults *Faults) Clear() {
 	faults.CrashPoints.Task.Store(0)
 	faults.BlockedSenders.Clear()
 	faults.BlockedReceivers.Clear()
+	faults.SlowReceivers.Clear()
+	for _, value := range []*atomic.Int64{&faults.SendDelay, &faults.LossPercent, &faults.SendBytesPerSecond} {
+		value.Store(0)
+	}
 	for _, value := range []*atomic.Int64{&faults.ClockOffset, &faults.SyncDelay, &faults.CapacityBytes, &faults.CrashCountdown, &faults.CrashPurgeStep} {
 		value.Store(0)
 	}
@@ -113,6 +121,9 @@ func openHooks() (server.Hooks, error) {
 		WrapFS:       func(inner env.FS) env.FS { return &faultyFS{FS: inner, faults: faults, dataDirectory: dataDirectory} },
 		WrapClock:    func(inner env.Clock) env.Clock { return skewedClock{inner, faults} },
 		WrapExecutor: func(inner env.Executor) env.Executor { return holdingExecutor{inner, faults} },
+		WrapTransport: func(inner transport.Transport, loop env.Loop) transport.Transport {
+			return &slowTransport{Transport: inner, loop: loop, faults: faults, peers: map[identity.NodeID]*heldMessages{}}
+		},
 		IsPeerBlocked: func(from, to identity.NodeID) bool {
 			return faults.BlockedSenders.containsNode(from) || faults.BlockedReceivers.containsNode(to)
 		},

@@ -45,6 +45,8 @@ type Harness struct {
 	// StartCluster sets these three.
 	Cluster *local.Cluster
 	Client  *client.Client
+	// extraClients share the load with Client.
+	extraClients []*client.Client
 	// Connection reaches some node that is up, for the administration services.
 	Connection grpc.ClientConnInterface
 	// Runner is set by StartLoad. The calls that it sends are checked.
@@ -153,7 +155,11 @@ func (harness *Harness) StartLoad(load workload.Config) {
 	load.CheckerCommand, err = workload.PrepareProcess("workload", "check")
 	harness.RequireNoError(err, "find this executable")
 	load.OnViolation = func(violation checker.Violation) { harness.PrintProgress("VIOLATION %v", violation) }
-	harness.Runner, err = workload.NewRunner(harness.Context, workload.NewClusterDatabase(harness.Client, harness.Connection), load)
+	database := workload.NewClusterDatabase(harness.Client, harness.Connection)
+	for _, extra := range harness.extraClients {
+		database.AddClient(extra)
+	}
+	harness.Runner, err = workload.NewRunner(harness.Context, database, load)
 	harness.RequireNoError(err, "start the load")
 	harness.Runner.StartLoad()
 }
@@ -308,6 +314,10 @@ func (harness *Harness) closeCluster() {
 	if harness.Runner != nil {
 		harness.closeRunner()
 	}
+	for _, extra := range harness.extraClients {
+		_ = extra.Close()
+	}
+	harness.extraClients = nil
 	if harness.Client != nil {
 		_ = harness.Client.Close()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/security"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // The lowest accepted values of settings.
@@ -61,6 +62,8 @@ type Hooks struct {
 	WrapClock func(env.Clock) env.Clock
 	// WrapExecutor wraps the executor of the node's tasks.
 	WrapExecutor func(env.Executor) env.Executor
+	// WrapTransport wraps the transport of peer messages, which runs on loop.
+	WrapTransport func(inner transport.Transport, loop env.Loop) transport.Transport
 	// IsPeerBlocked drops the peer messages for which it returns true. It runs on the loop.
 	IsPeerBlocked func(from, to identity.NodeID) bool
 }

@@ -267,11 +267,15 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		MaxQueueBytes: int(config.MemoryBytes / budgetShare),
 		Listener:      peerListener, Loop: server.loop, Clock: server.clock, TLS: config.Credentials.NewPeerConfig(), IsBlocked: config.Hooks.IsPeerBlocked, Logger: server.logger,
 	})
+	var network transport.Transport = server.network
+	if config.Hooks.WrapTransport != nil {
+		network = config.Hooks.WrapTransport(network, server.loop)
+	}
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory, MemoryBytes: config.MemoryBytes,
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
-		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: server.network,
+		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: server.failNode,
 	}
