@@ -18,9 +18,9 @@ const (
 	hotRunCount   = 2
 	stuckRunCount = unevenRunCount
 	// unevenRunCount is how many consecutive runs see a small imbalance before leaderships move.
-	unevenRunCount = 4
-	sizeSplitInterval      = 10 * time.Second
-	maxActiveSplitCount    = 8
+	unevenRunCount      = 4
+	sizeSplitInterval   = 10 * time.Second
+	maxActiveSplitCount = 8
 	// The service counts as dedicatedLoadFactor times a node's leader load.
 	dedicatedLoadFactor = 4
 )
@@ -137,7 +137,7 @@ func (balancer *balancer) splitByLoad(shards []store.ReplicaInfo, expectsTransfe
 			hotIDs = append(hotIDs, shardID)
 		}
 		if placement.IsDivisible(getRate(shardID), mean) &&
-placement.NeedsFinerShards(balancer.meter.load, balancer.getVoterLoad(replica.Descriptor)) {
+			placement.NeedsFinerShards(balancer.meter.load, balancer.getVoterLoad(replica.Descriptor)) {
 			divisibleIDs = append(divisibleIDs, shardID)
 		}
 	}

@@ -16,7 +16,7 @@ const recoveryDivisor = 2
 type faultPeriod struct {
 	// firstTime and lastTime are those of the reports, and endTime is when the series ends unless another follows.
 	firstTime, lastTime, endTime time.Duration
-	hasRestarted bool
+	hasRestarted                 bool
 }
 
 // observeFaults runs before summary replaces the node's previous one.

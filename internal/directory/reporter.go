@@ -184,7 +184,7 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
 		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,
 		CanLead: options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
-IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
+		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 	}
 	for _, shardID := range corruptIDs {
 		summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, uint64(shardID))

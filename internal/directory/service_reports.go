@@ -27,7 +27,7 @@ type nodeState struct {
 	// recordSequence is the last record that the node had when it made the report.
 	recordSequence uint64
 	addressCheck   addressCheck
-	faults faultPeriod
+	faults         faultPeriod
 }
 
 func (service *service) getReportTimeout() time.Duration {

@@ -10,10 +10,10 @@ import (
 
 // degradation makes a running machine slow, until repair is called.
 type degradation struct {
-	name  string
+	name string
 	// maxLatency is the longest write that it may cause.
 	maxLatency time.Duration
-	start func(target *machine) (repair func())
+	start      func(target *machine) (repair func())
 }
 
 func listDegradations() []degradation {
@@ -31,7 +31,7 @@ func listDegradations() []degradation {
 			return func() { target.setSyncDuration(0) }
 		}},
 		// The transfers wait in the link's queue too.
-{"slow link", 1500 * time.Millisecond, (*machine).limitBandwidth},
+		{"slow link", 1500 * time.Millisecond, (*machine).limitBandwidth},
 	}
 }
 

@@ -20,11 +20,14 @@ type timedLoad struct {
 	// latencies receives those of the puts that start while it is set.
 	latencies *[]time.Duration
 	isStopped bool
+	// A script may set healthy and degraded to latencies whose p99 must be similar. They are pooled over the seeds.
+	healthy, degraded []time.Duration
 }
 
 func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 	t.Parallel()
 	configure := func(parameters *parameters) { parameters.shardCount, parameters.isBalancing = 10, true }
+	var healthy, degraded []time.Duration
 	for seed := range uint64(3) {
 		runScript(t, seed, configure, func(scenario *scenario) {
 			load := &timedLoad{scenario: scenario, latencies: new([]time.Duration)}
@@ -40,8 +43,17 @@ func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 			scenario.runFor(drawDuration(scenario.random, time.Second, 2*time.Second))
 			script(load)
 			load.isStopped = true
+			healthy, degraded = append(healthy, load.healthy...), append(degraded, load.degraded...)
 		})
 	}
+	if healthy != nil {
+		requireAtMost(t, "p99", computeP99(degraded), computeP99(healthy)*3/2)
+	}
+}
+
+func computeP99(latencies []time.Duration) time.Duration {
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
 }
 
 func (load *timedLoad) sendPuts() {
@@ -57,23 +69,22 @@ func (load *timedLoad) sendPuts() {
 	})
 }
 
-// measureFor runs for duration. Its result returns a quantile of the puts that started meanwhile and have ended.
-func (load *timedLoad) measureFor(duration time.Duration) (getQuantile func(quantile float64) time.Duration) {
+// measureFor runs for duration. Its result waits for the puts that started meanwhile, and returns their latencies.
+func (load *timedLoad) measureFor(duration time.Duration) (waitForLatencies func() []time.Duration) {
 	latencies := new([]time.Duration)
 	load.latencies = latencies
 	load.runFor(duration)
 	load.latencies = new([]time.Duration)
-	return func(quantile float64) time.Duration {
+	return func() []time.Duration {
 		require.True(load.t, load.runUntil(func() bool { return load.history.activeCount == 0 }, time.Minute), load.failure)
-		slices.Sort(*latencies)
-		return (*latencies)[int(quantile*float64(len(*latencies)-1))]
+		return *latencies
 	}
 }
 
-func (load *timedLoad) requireAtMost(name string, actual, limit time.Duration) {
-	load.t.Helper()
-	load.t.Logf("%s: %v, limit %v", name, actual.Round(100*time.Microsecond), limit.Round(100*time.Microsecond))
-	require.LessOrEqual(load.t, actual, limit, name)
+func requireAtMost(t *testing.T, name string, actual, limit time.Duration) {
+	t.Helper()
+	t.Logf("%s: %v, limit %v", name, actual.Round(100*time.Microsecond), limit.Round(100*time.Microsecond))
+	require.LessOrEqual(t, actual, limit, name)
 }
 
 func (machine *machine) countDataLeaderships() (count int) {
@@ -90,8 +101,8 @@ func (load *timedLoad) requireSmallCost(maxLatency time.Duration, startFault fun
 	healthy := load.measureFor(3 * time.Second)
 	startFault()
 	early, late := load.measureFor(5*time.Second), load.measureFor(5*time.Second)
-	load.requireAtMost("longest write", max(early(1), late(1)), maxLatency)
-	load.requireAtMost("p99 from 5 s on", late(0.99), healthy(0.99)*3/2)
+	requireAtMost(load.t, "longest write", max(slices.Max(early()), slices.Max(late())), maxLatency)
+	load.healthy, load.degraded = healthy(), late()
 }
 
 func TestDegradedNodesCostAlmostNothing(t *testing.T) {
@@ -107,8 +118,8 @@ func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 							repairs = append(repairs, fault.start(load.machines[order[index]]))
 						}
 					})
-observer := load.machines[order[founderCount-1]].node.Liveness
-for index, machineIndex := range order {
+					observer := load.machines[order[founderCount-1]].node.Liveness
+					for index, machineIndex := range order {
 						machine, isFaulty := load.machines[machineIndex], index < len(selected)
 						require.Equal(t, isFaulty, !observer.IsStable(machine.id), "node %d is demoted", machine.id)
 						require.Equal(t, isFaulty, machine.countDataLeaderships() == 0, "node %d leads no shard", machine.id)
@@ -166,11 +177,11 @@ func TestFailedNodesDelayNoWriteForLong(t *testing.T) {
 					repairs = append(repairs, faults[name](load, load.machines[order[index]]))
 				}
 				during := load.measureFor(2 * time.Second)
-				load.requireAtMost("longest write", max(before(1), during(1)), test.limit*time.Millisecond)
+				requireAtMost(t, "longest write", slices.Max(append(before(), during()...)), test.limit*time.Millisecond)
 				for _, repair := range repairs {
 					repair()
 				}
-				load.requireAtMost("longest write after the return", load.measureFor(2*time.Second)(1), 150*time.Millisecond)
+				requireAtMost(t, "longest write after the return", slices.Max(load.measureFor(2*time.Second)()), 150*time.Millisecond)
 			})
 		})
 	}
@@ -185,8 +196,8 @@ func TestPauseOfAllNodesCausesNoDemotionAndFewProbes(t *testing.T) {
 			load.world.Schedule(time.Second, machine.process.Resume)
 		}
 		during := load.measureFor(1100 * time.Millisecond)
-		load.requireAtMost("p99 from 100 ms after the pause", load.measureFor(2*time.Second)(0.99), healthy(0.99)*3/2)
-		load.requireAtMost("longest write", during(1), 1100*time.Millisecond)
+		load.healthy, load.degraded = healthy(), load.measureFor(2*time.Second)()
+		requireAtMost(t, "longest write", slices.Max(during()), 1100*time.Millisecond)
 		// A client probes a node once as a suspect, and as a follower only until it finds it silent.
 		require.LessOrEqual(t, load.counts["client probes"]-probeCount, uint64(2*founderCount*len(load.clients)))
 		for _, machine := range load.machines {

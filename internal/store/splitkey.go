@@ -25,9 +25,9 @@ const (
 
 // requestExtent holds the lowest and the highest key that a request names.
 type requestExtent struct {
-lowest, highest []byte
-// sequence is the request's position among the shard's.
-sequence uint64
+	lowest, highest []byte
+	// sequence is the request's position among the shard's.
+	sequence uint64
 }
 
 // loadSamples counts a shard's requests and remembers the extents of some.
