@@ -129,7 +129,8 @@ func (monitor *Monitor) estimateNetwork() estimate {
 		state.report.stall = decayStall(state.report.stall)
 		if state.isLive {
 			// Each side holds a confirmation for up to one interval. One that is older is lost or still under way.
-			state.roundTrip.addSample(max(state.roundTripSample, now-state.confirmedAt-2*HeartbeatInterval))
+			// The limit keeps a silence from raising the timeout that ends it without bound.
+			state.roundTrip.addSample(max(state.roundTripSample, min(now-state.confirmedAt-2*HeartbeatInterval, Timeout)))
 		}
 		state.roundTripSample = 0
 	}

@@ -104,3 +104,16 @@ func TestDisksThatStallTogetherRestrictNoNode(t *testing.T) {
 		}
 	})
 }
+
+func TestSilenceDoesNotOutrunARaisedTimeout(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[1:] {
+			node.process.Pause()
+			world.Schedule(time.Second, node.process.Resume)
+		}
+		world.RunFor(2 * time.Second)
+		world.Partition([]identity.NodeID{1}, []identity.NodeID{2, 3, 4, 5})
+		world.RunFor(4 * time.Second)
+		require.Zero(t, nodes[1].GetStats().LiveCount)
+	})
+}
