@@ -38,7 +38,17 @@ groups:
         expr: avg_over_time(tidemark_disk_stalled[5m]) > 0.2
         labels: {severity: warning}
         annotations:
-          summary: "Log syncs on {{ $labels.instance }} often take longer than 300 ms."
+          summary: "Log syncs on {{ $labels.instance }} often take longer than 250 ms."
+      - alert: TidemarkNodeDegraded
+        expr: avg_over_time(tidemark_degraded[5m]) > 0.4
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers: {{ $labels.symptom }}."
+      - alert: TidemarkNodeRestarting
+        expr: changes(process_start_time_seconds{job="tidemark"}[15m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted {{ $value }} times in 15 minutes."
       - alert: TidemarkNodeLagging
         expr: avg_over_time(tidemark_replication_lag_seconds[10m]) > 2
         for: 5m

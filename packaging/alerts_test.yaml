@@ -12,6 +12,8 @@ tests:
       - {series: 'tidemark_disk_available_bytes{job="tidemark",instance="b"}', values: 20x30 10x30}
       - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="b"}', values: 100x60}
       - {series: 'tidemark_disk_stalled{job="tidemark",instance="b"}', values: 0x30 1x30}
+      - {series: 'tidemark_degraded{job="tidemark",instance="b",symptom="slow disk"}', values: 0x10 1 0x18 1x30}
+      - {series: 'process_start_time_seconds{job="tidemark",instance="b"}', values: 0x10 1x19 2+1x30}
       - {series: 'tidemark_corrupt_replicas_total{job="tidemark",instance="b"}', values: 0x30 1x30}
       - {series: 'tidemark_certificate_expiry_timestamp_seconds{job="tidemark",instance="b"}', values: 1816400x60}
       - {series: 'tidemark_clock_offset_seconds{job="tidemark",instance="b"}', values: 0.01x30 -0.3x30}
@@ -23,7 +25,7 @@ tests:
         exp_samples: [{labels: "{}", value: 0}]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 59m
-        exp_samples: [{labels: "{}", value: 10}]
+        exp_samples: [{labels: "{}", value: 12}]
   - name: no node runs
     input_series:
       - {series: 'up{job="tidemark",instance="a"}', values: 0x5}
