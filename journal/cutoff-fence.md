@@ -51,10 +51,10 @@ logged rejoins, and an unknown one restarts the poll. No test reaches that case.
 The 250 ms limit is measured by the caller's monotonic clock. If the caller itself is frozen, so is its call.
 
 The floor is in the node's log, as the hard state of a group with no shard, so the witness and the loss records cover it. What is
-stored leads the clock by 400 ms, so that frequent purges do not wait for a sync. It is one value per node, which lets a later version
-poll all of a node's shards in one message. The cost: a purge of a shard that is ahead of the clocks moves the other shards ahead too.
+stored leads the clock by 400 ms, so that frequent purges do not wait for a sync. It is one value per node, so one message
+polls all of a node's shards. The cost: a purge of a shard that is ahead of the clocks moves the other shards ahead too.
 
-With a floor, any value is a safe cutoff. It now includes the voters' median clock, so that a receipt shows when its purge began.
+With a floor, any value is a safe cutoff. It starts from the cluster's median clock, so that a receipt shows when its purge began.
 A returned cutoff also stays valid when its entry is lost, which replaced the wait for its commit.
 
 ## Moves and splits
@@ -63,6 +63,27 @@ A voter used to refuse while it had an unapplied descriptor change, which only a
 intersect, so it may answer while its log is one change ahead. A commit two generations ahead leaves both changes in the log of a member
 of every old quorum, which then does not count. A parent that has yet to split also answers for its child, which has acknowledged nothing
 on that node, unless a witness verified it and another copy of the disk may have.
+
+## Cost
+
+A cutoff first took 30 calls between nodes: three coordinators, two polls and five voters. Three changes, measured only together, cut that to 5:
+
+- The first poll carries the current time as its floor, which is the cutoff unless a voter has logged a later timestamp.
+- One cycle's polls share a call per node, and a report per shard.
+- The client asks the second and third node only when the first is overdue. A paused first node now makes the cutoff 5 to 10 ms later,
+  and a partitioned one 40 ms. It is a follower, so a paused leader does not.
+
+CPU time of all five servers per call, in µs, from `BenchmarkOperations` with 64 callers for each operation. The three runs alternated on a
+machine with three runnable threads per core.
+
+| Call | Before | After |
+|---|---|---|
+| `GetTimestamp` of an idle shard | 388, 241, 441 | 101, 108, 134 |
+| Put of 200 bytes | 265, 148, 227 | 230, 234, 266 |
+| Range delete | 1,136, 741, 1,180 | 715, 853, 990 |
+
+A range delete fell from 4.3 to 5.2 puts to 3.1 to 3.7, and misses the target of two. A profile shows no single cause of the rest: applying
+takes 16%, of which the tombstone index is 6%, and log syncs take 15%.
 
 ## Wrong guesses
 
