@@ -24,7 +24,6 @@ const (
 	// tlsRecordPrefix is the start of a TLS handshake, read as hello.MinVersion.
 	tlsRecordPrefix = 0x0316
 
-	connectTimeout   = time.Second
 	handshakeTimeout = 5 * time.Second
 )
 
@@ -53,7 +52,7 @@ type handshake struct {
 
 // dialPeer connects to node and blocks until the handshake ends.
 func (network *TCP) dialPeer(node identity.NodeID, address string) (*handshake, error) {
-	connection, err := (&net.Dialer{Timeout: connectTimeout, KeepAlive: -1}).DialContext(network.lifetime, "tcp", address)
+	connection, err := network.resolver.dialAddress(network.lifetime, address)
 	if err != nil {
 		return nil, err
 	}

@@ -88,6 +88,7 @@ type TCP struct {
 	peers       map[identity.NodeID]*peer
 	connections map[*connection]struct{}
 	stats       Stats
+	resolver    resolver
 
 	unflushed, lazyConnections []*connection
 	flushCallback              func()
@@ -119,6 +120,7 @@ func NewTCP(options TCPOptions) *TCP {
 		plaintextBuffer: make([]byte, 16<<10),
 		acceptWarnings:  rate.Sometimes{Interval: warningInterval},
 	}
+	network.resolver.lookUpHost = net.DefaultResolver.LookupHost
 	network.flushCallback = network.flushConnections
 	network.lifetime, network.cancel = context.WithCancel(context.Background())
 	network.goroutines.Go(network.acceptConnections)
