@@ -43,6 +43,8 @@ type parameters struct {
 	shardLead time.Duration
 	// isSlow widens the latencies of the network, the loop and the tasks.
 	isSlow bool
+	// batchInterval delays proposals as on a loaded node.
+	batchInterval time.Duration
 	// responseLoss is the probability that a client's response is lost, so that it retries.
 	responseLoss float64
 	// waitsForErasure extends the run until a purge of every key is reported erased.
@@ -100,6 +102,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 		clockRate:       drawElement(random, 1, 1, 1, 1, 1, 2, 2, 6),
 		timerSalt:       drawElement(random, 0, random.Uint64()),
 		exitDelay:       drawElement(random, 0, 300*time.Millisecond),
+		batchInterval:   drawElement(random, 0, 0, 8*time.Millisecond),
 
 		maxFaultDuration: 1500 * time.Millisecond, descriptorFaultProbability: 0.2, maxSplitCount: 3,
 	}
