@@ -30,29 +30,27 @@ var (
 	digestMethod     = rpc.NewMethod[pb.ShardVerification, pb.ReplicaDigest](66)
 )
 
-func init() {
-	registerService(func(server *Server) {
-		pb.RegisterAdminServer(server.grpcServer, &adminService{server: server})
-		endpoint := server.node.Endpoint
-		nodeStatusMethod.Handle(endpoint, func(_ identity.NodeID, request *pb.GetNodeStatusRequest, respond func(*pb.NodeStatus)) {
-			go func() {
-				ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
-				defer cancel()
-				if status, err := server.getNodeStatus(ctx, request); err == nil {
-					server.loop.Post(func() { respond(status) })
-				}
-			}()
-		})
-		recoverMethod.Handle(endpoint, func(from identity.NodeID, request *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
-			server.logger.Warn("an operator permits elections without the missing voters",
-				"through_node_id", from, "shard_count", len(request.Permits))
-			for _, permit := range request.Permits {
-				server.node.Store.PermitRecovery(permit)
+// registerPeerMethods answers the calls of the peers' admin services.
+func (server *Server) registerPeerMethods() {
+	endpoint := server.node.Endpoint
+	nodeStatusMethod.Handle(endpoint, func(_ identity.NodeID, request *pb.GetNodeStatusRequest, respond func(*pb.NodeStatus)) {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+			defer cancel()
+			if status, err := server.getNodeStatus(ctx, request); err == nil {
+				server.loop.Post(func() { respond(status) })
 			}
-			respond(&pb.RecoverResponse{})
-		})
-		digestMethod.Handle(endpoint, server.handleDigest)
+		}()
 	})
+	recoverMethod.Handle(endpoint, func(from identity.NodeID, request *pb.RecoverRequest, respond func(*pb.RecoverResponse)) {
+		server.logger.Warn("an operator permits elections without the missing voters",
+			"through_node_id", from, "shard_count", len(request.Permits))
+		for _, permit := range request.Permits {
+			server.node.Store.PermitRecovery(permit)
+		}
+		respond(&pb.RecoverResponse{})
+	})
+	digestMethod.Handle(endpoint, server.handleDigest)
 }
 
 type adminService struct {

@@ -12,12 +12,6 @@ import (
 // maxPreSplitKeyCount bounds one pre-split, because shards never merge.
 const maxPreSplitKeyCount = 100_000
 
-func init() {
-	registerService(func(server *Server) {
-		pb.RegisterFleetServer(server.grpcServer, &fleetService{server: server, directory: server.node.Directory})
-	})
-}
-
 type fleetService struct {
 	pb.UnimplementedFleetServer
 	server *Server

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -15,20 +18,71 @@ import (
 	"github.com/wilvane/tidemark/internal/framed"
 )
 
-// startFramedTest returns a server with one slot, and a function that connects to it.
-func startFramedTest(t *testing.T) (*Server, func() (*framed.Connection, error)) {
-	server, _ := startStreamServer(t, 1<<20, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{Write: &pb.WriteResponse{}}) })
+// listenFramed returns a function that connects to server, and reads its greeting.
+func listenFramed(t *testing.T, server *Server, usesTLS bool) func() (*framed.Connection, error) {
+	var serverConfig, clientConfig *tls.Config
+	if usesTLS {
+		source := httptest.NewTLSServer(nil)
+		source.Close()
+		serverConfig = source.TLS
+		clientConfig = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1", NextProtos: []string{framed.Protocol}}
+		clientConfig.RootCAs.AddCert(source.Certificate())
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	running := server.startFramedServer(listener)
-	t.Cleanup(func() { running.stopAfter(0) })
-	return server, func() (*framed.Connection, error) {
+	router := newClientRouter(listener, serverConfig)
+	go router.run(t.Context())
+	running := server.startFramedServer(router.newListener(router.framedConnections))
+	t.Cleanup(func() {
+		_ = listener.Close()
+		running.stopAfter(0)
+	})
+	return func() (*framed.Connection, error) {
 		socket, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
-		connection := framed.NewConnection(socket)
-		return connection, connection.ReadGreeting()
+		require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+		stream := socket
+		if usesTLS {
+			stream = tls.Client(&framed.Socket{Conn: socket}, clientConfig)
+		} else {
+			_, err = io.WriteString(socket, framed.Prefix)
+		}
+		connection := framed.NewConnection(stream)
+		return connection, errors.Join(err, connection.ReadGreeting())
 	}
+}
+
+func startFramedServer(t *testing.T, budgetBytes int64, usesTLS bool, serve serveFunc) (*Server, func() *framed.Connection) {
+	server, _ := startStreamServer(t, budgetBytes, serve)
+	connect := listenFramed(t, server, usesTLS)
+	return server, func() *framed.Connection {
+		connection, err := connect()
+		require.NoError(t, err)
+		return connection
+	}
+}
+
+// startFramedTest returns a server with one slot, and a function that connects to it.
+func startFramedTest(t *testing.T) (*Server, func() (*framed.Connection, error)) {
+	server, _ := startStreamServer(t, 1<<20, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
+	return server, listenFramed(t, server, false)
+}
+
+func sendBatch(connection *framed.Connection, batch *pb.RequestBatch) error {
+	encoded, err := batch.MarshalVT()
+	return errors.Join(err, connection.SendMessage(mem.BufferSlice{mem.SliceBuffer(encoded)}))
+}
+
+func receiveResponses(t *testing.T, connection *framed.Connection, count int) []*pb.Response {
+	var merged pb.ResponseBatch
+	for len(merged.Responses) < count {
+		length, err := connection.ReadLength()
+		require.NoError(t, err)
+		encoded := make([]byte, length)
+		require.NoError(t, errors.Join(connection.ReadBody(encoded), merged.UnmarshalVTUnsafe(encoded)))
+	}
+	return merged.Responses
 }
 
 func exchangeWrite(connection *framed.Connection, valueBytes int) error {

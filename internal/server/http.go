@@ -17,12 +17,6 @@ import (
 // healthTimeout is how long the loop may take to answer a health check.
 const healthTimeout = 5 * time.Second
 
-func init() {
-	registerService(func(server *Server) {
-		grpc_health_v1.RegisterHealthServer(server.grpcServer, &healthService{server: server})
-	})
-}
-
 func (server *Server) newHTTPServer() *http.Server {
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", server.metrics.newHandler())

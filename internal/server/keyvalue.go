@@ -9,12 +9,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-func init() {
-	registerService(func(server *Server) {
-		server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})
-	})
-}
-
 // keyValueService implements the data API. Its unary methods and its stream share one path.
 type keyValueService struct {
 	pb.UnimplementedKeyValueServer

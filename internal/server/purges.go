@@ -18,12 +18,6 @@ const (
 	publicationTimeout, publicationPollInterval = 3 * time.Second, 20 * time.Millisecond
 )
 
-func init() {
-	registerService(func(server *Server) {
-		pb.RegisterPurgesServer(server.grpcServer, &purgeService{server: server, catalog: server.newPurgeCatalog()})
-	})
-}
-
 // purgeService reports on purges. A caller below the monitor level sees only the spans that it
 // may read or range-delete.
 type purgeService struct {

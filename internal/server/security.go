@@ -65,10 +65,6 @@ func (config *Config) openListener() (net.Listener, error) {
 	return net.Listen("tcp", address.String())
 }
 
-func init() {
-	registerService(func(server *Server) { pb.RegisterRolesServer(server.grpcServer, &roleService{server: server}) })
-}
-
 // enforceRoles makes a server with TLS pass every request through the node's gate.
 func (server *Server) enforceRoles() {
 	if server.config.Credentials == nil {

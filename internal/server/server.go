@@ -18,13 +18,9 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/experimental"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/bufferpool"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/env"
@@ -87,12 +83,6 @@ type Server struct {
 	unflushed                         connectionQueue
 	metrics                           *metrics
 }
-
-var services []func(*Server)
-
-// registerService adds a function that runs after the node has recovered, and before its loop and
-// gRPC server start. Call it from the init function of the service's file.
-func registerService(register func(*Server)) { services = append(services, register) }
 
 // minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
 const minHugePageMemoryBytes = 1 << 30
@@ -194,9 +184,8 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	}
 	server.node.Directory.SetAddressChecker(server.makeAddressChecker(ctx))
 	server.grpcServer = server.newGRPCServer()
-	for _, register := range services {
-		register(server)
-	}
+	server.registerServices()
+	server.registerPeerMethods()
 	server.enforceRoles()
 	server.loop.SetCycleInterval(server.config.CycleInterval)
 	server.loop.SetFlush(server.unflushed.flushConnections)
@@ -308,31 +297,6 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 	}
 	stored.IsInitialized = true
 	return server.storeIdentity(stored)
-}
-
-func (server *Server) newGRPCServer() *grpc.Server {
-	// Static windows avoid gRPC's bandwidth probes, which cost a round trip for each burst.
-	const connectionWindowBytes, maxStreamCount = 16 << 20, 4096
-	// Workers keep their stacks, which a new goroutine for each unary call would have to grow.
-	const workerCount = 256
-	grpcServer := grpc.NewServer(
-		grpc.Creds(server.newRoutedCredentials()),
-		grpc.ForceServerCodecV2(codec{}),
-		experimental.BufferPool(bufferpool.Shared),
-		grpc.MaxRecvMsgSize(pb.MaxMessageBytes),
-		grpc.MaxConcurrentStreams(maxStreamCount),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
-		grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.NumStreamWorkers(workerCount),
-		grpc.WriteBufferSize(256<<10),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(server.interceptUnary),
-		grpc.StreamInterceptor(server.interceptStream),
-	)
-	pb.RegisterFormationServer(grpcServer, &formationService{server: server, hasNode: true})
-	reflection.Register(grpcServer)
-	return grpcServer
 }
 
 // stop moves the node's leaderships to its peers, and ends its goroutines. Whatever was

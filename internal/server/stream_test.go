@@ -18,6 +18,13 @@ import (
 
 // startStreamServer serves the data API with serve in place of a node.
 func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, func(*pb.Response))) (*Server, pb.KeyValueClient) {
+	server, connection := startGRPCServer(t, budgetBytes, serve)
+	return server, pb.NewKeyValueClient(connection)
+}
+
+type serveFunc = func(*pb.Request, func(*pb.Response))
+
+func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options ...grpc.DialOption) (*Server, *grpc.ClientConn) {
 	loop, err := osenv.NewLoop()
 	require.NoError(t, err)
 	server := &Server{loop: loop, serve: serve, startTime: time.Now()}
@@ -32,11 +39,11 @@ func startStreamServer(t testing.TB, budgetBytes int64, serve func(*pb.Request, 
 	require.NoError(t, err)
 	go func() { _ = server.grpcServer.Serve(listener) }()
 	t.Cleanup(server.grpcServer.Stop)
-	connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{})))
+	connection, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{})))...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return server, pb.NewKeyValueClient(connection)
+	return server, connection
 }
 
 func newGetBatch(count int) *pb.RequestBatch {
