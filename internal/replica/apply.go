@@ -18,8 +18,8 @@ const (
 	maxInlineApplyBytes = 64 << 10
 	// applyTaskBytes is the size at which a task takes no further replica.
 	applyTaskBytes = 256 << 10
-	// followerBatchBytes is how much a follower that nobody waits for lets accumulate until the next
-	// tick. Inserting a batch finds more of the write buffer in the processor's cache.
+	// followerBatchBytes is how much a follower that nobody waits for lets accumulate until its next
+	// batch. Inserting a batch finds more of the write buffer in the processor's cache.
 	followerBatchBytes = 512 << 10
 )
 
@@ -46,6 +46,7 @@ type applyJob struct {
 	byteCount    int
 	needsResults bool
 	mayBlock     bool
+	hasRejoin    bool
 	outcome      shard.Outcome
 	err          error
 }
@@ -59,14 +60,18 @@ func (replica *Replica) hasApplicableEntries() bool {
 	return !replica.apply.isRunning && replica.raft.GetApplicableIndex() > replica.state.AppliedIndex
 }
 
-// requestApplyIfUrgent applies the committed entries now if something waits for it, and otherwise at the next tick.
+// isApplyAwaited reports whether a request, an election or a descriptor change may wait for the committed entries.
+func (replica *Replica) isApplyAwaited() bool {
+	return replica.leadership != nil || replica.leaderID == 0 || !replica.rejoin.IsCurrent() || len(replica.reads.waiting) > 0 ||
+		len(replica.descriptorChangeIndexes) > 0
+}
+
+// requestApplyIfUrgent applies the committed entries now if something waits for them, and otherwise with the next batch.
 func (replica *Replica) requestApplyIfUrgent() {
-	if replica.leadership != nil || replica.leaderID == 0 || !replica.rejoin.IsCurrent() || len(replica.reads.waiting) > 0 ||
-		len(replica.descriptorChangeIndexes) > 0 || replica.apply.newBytes >= followerBatchBytes {
+	if replica.isApplyAwaited() || replica.apply.newBytes >= followerBatchBytes {
 		replica.requestApply()
-	} else if replica.hasApplicableEntries() {
-		replica.requestTick()
 	}
+	replica.requestDeferredWork()
 }
 
 func (replica *Replica) requestApply() {
@@ -89,7 +94,7 @@ func (host *Host) submitApplies() {
 		case len(job.entries) == 0:
 		case job.mayBlock:
 			host.submitApplyTask([]applyJob{job})
-		case inlineBytes+job.byteCount <= maxInlineApplyBytes:
+		case replica.isApplyAwaited() && inlineBytes+job.byteCount <= maxInlineApplyBytes:
 			inlineBytes += job.byteCount
 			job.run()
 			replica.finishApply(&job)
@@ -144,7 +149,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
 	for position, entry := range entries {
 		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
-		job.mayBlock = job.mayBlock || header.MayBlock
+		job.mayBlock, job.hasRejoin = job.mayBlock || header.MayBlock, job.hasRejoin || header.HasRejoin
 		// The log's limit counts compressed bytes.
 		if job.byteCount += header.CommandBytes; job.byteCount >= maxApplyingBytes {
 			entries = entries[:position+1]
@@ -184,7 +189,9 @@ func (replica *Replica) finishApply(job *applyJob) {
 		return
 	}
 	previous := replica.state.Descriptor
-	replica.state = replica.machine.GetState()
+	if replica.state = replica.machine.GetState(); job.hasRejoin || replica.state.Descriptor != previous {
+		replica.appliedRejoinTimestamp = replica.state.Rejoins.GetTimestamp(replica.id)
+	}
 	host.stats.AppliedEntries += uint64(len(job.entries))
 	if indexes := replica.descriptorChangeIndexes; len(indexes) > 0 && indexes[0] <= replica.state.AppliedIndex {
 		replica.descriptorChangeIndexes = indexes[1:]
@@ -225,7 +232,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 // reportLeaderState tells the listener about a new leadership and about unfinished work.
 func (replica *Replica) reportLeaderState() {
 	leadership, state := replica.leadership, replica.state
-	if leadership == nil || state.AppliedTerm != leadership.term || replica.requestAnchor() {
+	if leadership == nil || state.AppliedTerm != leadership.term || replica.requestFirstTimestamp() {
 		return
 	}
 	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0

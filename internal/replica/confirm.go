@@ -60,7 +60,7 @@ func (replica *Replica) startConfirmation() {
 	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
 	replica.sendConfirmation(isLarge)
 	if leadership.hasLazyFollowers && !isLarge {
-		replica.requestLazyCheck()
+		replica.requestHedgeCheck()
 	}
 	replica.completeRounds()
 }
@@ -69,7 +69,7 @@ func (replica *Replica) sendConfirmation(isBroadcast bool) {
 	leadership := replica.leadership
 	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
 	for _, follower := range leadership.followers {
-		if isBroadcast || leadership.isPrompt(follower) {
+		if isBroadcast || leadership.isEager(follower) {
 			replica.sendMessage(follower.ID, &message)
 		}
 	}
@@ -77,7 +77,7 @@ func (replica *Replica) sendConfirmation(isBroadcast bool) {
 
 // hasQuorumOf reports whether the leader and the followers that satisfy isMember are a majority.
 func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
-	return replica.state.Descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
 		return id == replica.id || isMember(replica.leadership.findFollower(id))
 	})
 }
@@ -123,10 +123,10 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 		round := confirmation.rounds[0]
 		for _, follower := range replica.leadership.followers {
 			if follower.isNeighbor && follower.confirmedRound < round.number {
-				replica.host.latencies.recordOverdue(follower.ID.GetNode(), now-round.startTime)
+				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-round.startTime)
 			}
 		}
-		replica.promptAllFollowers()
+		replica.makeAllFollowersEager()
 	}
 }
 

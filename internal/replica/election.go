@@ -43,7 +43,7 @@ func (replica *Replica) handleLeaderChange() {
 	if replica.HasLeader() {
 		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	}
-	replica.leaderID = replica.raft.GetLeader()
+	replica.leaderID, replica.isLazy = replica.raft.GetLeader(), false
 	replica.watchLeader(replica.leaderID.GetNode())
 	isLeader := replica.raft.GetRole() == raft.Leader
 	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.raft.GetTerm()) {

@@ -17,12 +17,18 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
-// tickInterval is the period of the timer that serves replicas with unfinished work.
-const tickInterval = 50 * time.Millisecond
+const (
+	// tickInterval is the period of the timer that serves replicas with unfinished work.
+	tickInterval = 50 * time.Millisecond
+	// Work that no request waits for runs every deferralPhaseCount ticks: appends for lazy followers, and followers'
+	// applies. Its cost is mostly cache misses per replica, not per entry. Each shard has one of the phases.
+	deferralPhaseCount = 4
+)
 
 // Responder receives the one response to a request.
 type Responder = func(*pb.Response)
@@ -103,12 +109,15 @@ type Host struct {
 	floor     floorState
 	encoder   encoder
 	decoder   decoder
-	latencies peerLatencies
+	latencies flow.Latencies
 	// successorCounts has, for each peer, the number of led shards in which it is the first successor.
 	successorCounts map[identity.NodeID]int
 	batchingLeaders replicaQueue
 	lazyLeaders     replicaQueue
-	backlog         backlogReader
+	backlog         flow.BacklogLimiter
+	// throttledLeaders wait for the backlog's limit.
+	throttledLeaders  replicaQueue
+	deferringReplicas [deferralPhaseCount]replicaQueue
 
 	changedReplicas, applyingReplicas, tickingReplicas replicaQueue
 	readyReads                                         []*read
@@ -125,7 +134,7 @@ type Host struct {
 
 // replicaQueue is an ordered set of replicas.
 type replicaQueue struct {
-	membershipBit   uint8
+	membershipBit   uint16
 	replicas, spare []*Replica
 }
 
@@ -155,12 +164,15 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
-	host := &Host{HostOptions: options, latencies: peerLatencies{peerMeans: make(map[identity.NodeID]time.Duration)}}
+	host := &Host{HostOptions: options, latencies: flow.NewLatencies()}
 	host.successorCounts = make(map[identity.NodeID]int)
 	host.floor = recoverFloor(options.Log)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
-	host.backlog.waiting.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
+	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }
+	for phase := range host.deferringReplicas {
+		host.deferringReplicas[phase].membershipBit = 256
+	}
 	host.processChangedFunc = func() { host.changedReplicas.drainReplicas((*Replica).processChanges) }
 	host.submitAppliesFunc, host.submitReadsFunc = host.submitApplies, host.submitReads
 	return host
@@ -202,5 +214,15 @@ func (replica *Replica) markChanged() {
 func (replica *Replica) requestTick() {
 	if host := replica.host; host.tickingReplicas.addReplica(replica) {
 		host.Loop.Schedule(tickInterval, func() { host.tickingReplicas.drainReplicas((*Replica).handleTick) })
+	}
+}
+
+// requestDeferredWork makes the replica do its deferred work at its shard's next phase.
+func (replica *Replica) requestDeferredWork() {
+	const period = deferralPhaseCount * tickInterval
+	host, phase := replica.host, replica.shardID%deferralPhaseCount
+	if queue := &host.deferringReplicas[phase]; queue.addReplica(replica) {
+		delay := period - (host.Loop.GetMonotonicTime()+time.Duration(phase)*tickInterval)%period
+		host.Loop.Schedule(delay, func() { queue.drainReplicas((*Replica).runDeferredWork) })
 	}
 }

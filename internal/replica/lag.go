@@ -26,7 +26,7 @@ func (replica *Replica) isLagging() bool { return replica.lag.lag >= LagThreshol
 func (replica *Replica) observeLeaderCommit(index uint64) {
 	if index > replica.lag.leaderCommitIndex {
 		replica.lag.leaderCommitIndex = index
-		replica.requestTick()
+		replica.requestDeferredWork()
 	}
 }
 
@@ -36,7 +36,7 @@ func (replica *Replica) refusesEntries() bool {
 	return replica.isLagging() && replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 
-func (replica *Replica) tickLag(now time.Duration) {
+func (replica *Replica) measureLag(now time.Duration) {
 	state, appliedIndex := &replica.lag, replica.state.AppliedIndex
 	commitIndex := max(state.leaderCommitIndex, replica.raft.GetCommitIndex())
 	if appliedIndex >= commitIndex {
@@ -50,5 +50,5 @@ func (replica *Replica) tickLag(now time.Duration) {
 		state.sampleIndex, state.sampleTime = commitIndex, now
 	}
 	state.lag = max(state.lastDelay, now-state.sampleTime)
-	replica.requestTick()
+	replica.requestDeferredWork()
 }

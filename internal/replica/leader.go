@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -31,15 +33,19 @@ const (
 type leadership struct {
 	term      uint64
 	followers []*follower
+	// isMoving is set while a replica is not a plain voter.
+	isMoving bool
 	// isReady is true once an entry of this term, and a timestamp from a clock, are applied.
 	isReady bool
 	// hadUnfinishedWork is whether the last state given to OnLeaderState had any.
 	hadUnfinishedWork bool
 
-	batch     shard.EntryBuilder
-	batched   []proposal
-	proposed  []proposedEntry
-	admission admissionState
+	batch    shard.EntryBuilder
+	batched  []proposal
+	proposed []proposedEntry
+	// spareProposals is an empty array for the next batch.
+	spareProposals []proposal
+	admission      admissionState
 	// isBatchDue is set if batched does not wait for env.PhaseBatch.
 	isBatchDue bool
 	// crossShardCount counts the batched and proposed commands that add a prepared write.
@@ -50,7 +56,7 @@ type leadership struct {
 	isUrgent bool
 	// hasLazyFollowers is set while the leader's neighbors are enough for a prompt majority.
 	hasLazyFollowers bool
-	hedge            hedgeState
+	hedge            flow.Hedge
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
@@ -65,6 +71,8 @@ type leadership struct {
 
 // follower is what a leader knows about another replica.
 type follower struct {
+	// ID repeats Progress.ID, so that a search does not follow the pointer.
+	ID identity.ReplicaID
 	*raft.Progress
 	// rank is its index in the order of succession.
 	rank        int
@@ -80,8 +88,10 @@ type follower struct {
 	liveTime       time.Duration
 	confirmedRound uint64
 	isNeighbor     bool
-	sample         latencySample
-	held           heldAppend
+	// The eager append that ended at sampleIndex, unless that is zero, was sent at sampleTime.
+	sampleIndex uint64
+	sampleTime  time.Duration
+	batch       flow.Batch
 }
 
 func (leadership *leadership) findFollower(id identity.ReplicaID) *follower {
@@ -128,24 +138,22 @@ func (replica *Replica) stopLeading() {
 
 // updateFollowers makes the leader's followers match the descriptor.
 func (replica *Replica) updateFollowers() {
+	leadership, peers, now := replica.leadership, replica.state.Descriptor.Replicas, replica.host.Loop.GetMonotonicTime()
 	var followers []*follower
-	now := replica.host.Loop.GetMonotonicTime()
-	for _, peer := range replica.state.Descriptor.Replicas {
-		id := peer.GetReplicaID()
+	storage := make([]follower, len(peers)) // Adjacent followers take fewer cache misses.
+	for position, peer := range peers {
+		id, updated := peer.GetReplicaID(), &storage[position]
 		if id == replica.id {
 			continue
 		}
-		updated := cmp.Or(replica.leadership.findFollower(id), &follower{progressTime: now, liveTime: now})
+		*updated = *cmp.Or(leadership.findFollower(id), &follower{ID: id, progressTime: now, liveTime: now})
 		// Raft has no erased voter, which gets no appends.
 		updated.Progress = cmp.Or(replica.raft.FindProgress(id), &raft.Progress{Member: raft.Member{ID: id}, State: raft.AwaitingSnapshot})
 		followers = append(followers, updated)
 	}
-	replica.leadership.followers = followers
-	neighbors := replica.findNeighbors(replica.host.Node)
-	for _, follower := range followers {
-		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
-	}
-	replica.rankSuccessors()
+	leadership.followers = followers
+	leadership.isMoving = slices.ContainsFunc(peers, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter })
+	replica.chooseNeighbors()
 }
 
 func (replica *Replica) recordFollowerResponse(message *Message) {
@@ -158,7 +166,10 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = replica.host.Loop.GetMonotonicTime()
-		replica.finishSample(follower, response.Index, follower.progressTime)
+		if follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
+			replica.host.latencies.RecordLatency(follower.ID.GetNode(), follower.progressTime-follower.sampleTime)
+			follower.sampleIndex = 0
+		}
 	}
 }
 
@@ -167,7 +178,7 @@ func (replica *Replica) advanceLeader() {
 	leadership := replica.leadership
 	isProposalDue := leadership.isBatchDue || leadership.requestedTimestamp > replica.highestLogTimestamp
 	if isProposalDue || leadership.confirmation.isRequested() {
-		replica.choosePromptFollowers()
+		replica.chooseEagerFollowers()
 	}
 	if isProposalDue {
 		replica.proposeBatch()
@@ -188,8 +199,8 @@ func (replica *Replica) advanceLeader() {
 // sendHeartbeat sends a follower its held entries, and a heartbeat.
 func (replica *Replica) sendHeartbeat(to identity.ReplicaID) {
 	if follower := replica.leadership.findFollower(to); follower != nil {
-		if follower.held.isActive {
-			replica.releaseAppend(follower, false)
+		if follower.batch.IsHeld() {
+			replica.releaseAppends(follower, false)
 		}
 		replica.raft.SendHeartbeat(follower.Progress)
 	}
@@ -202,10 +213,11 @@ func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event livenes
 		replica.transferIfIneligible()
 		return
 	}
+	replica.chooseNeighbors()
 	switch event {
 	case liveness.EventDown:
 		replica.raft.ReportUnreachable(follower.Progress)
-		replica.promptAllFollowers()
+		replica.makeAllFollowersEager()
 	case liveness.EventUp, liveness.EventRestarted:
 		replica.raft.ReportUnreachable(follower.Progress)
 		follower.isVerified, follower.needsHeartbeat, follower.commitIndex = false, true, 0
@@ -218,12 +230,15 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	leadership := replica.leadership
 	lastIndex, commitIndex := replica.raft.GetLastIndex(), replica.raft.GetCommitIndex()
 	for _, follower := range leadership.followers {
-		isCurrent := follower.MatchIndex == lastIndex && follower.commitIndex >= commitIndex &&
-			follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
+		isHealthy := follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
+		hasSentEntries := isHealthy && follower.MatchIndex+1 == follower.NextIndex
+		isCurrent := hasSentEntries && (follower.batch.IsHeld() || follower.commitIndex >= commitIndex && follower.MatchIndex == lastIndex)
 		isLive := replica.isLive(follower.ID)
 		if isLive {
 			follower.liveTime = now
-			replica.checkSample(follower, now)
+			if follower.sampleIndex != 0 {
+				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-follower.sampleTime)
+			}
 		}
 		if isCurrent || !isLive {
 			follower.progressTime = now
@@ -231,8 +246,10 @@ func (replica *Replica) tickLeader(now time.Duration) {
 		}
 		replica.requestTick()
 		if now-follower.progressTime >= heartbeatDelay {
-			follower.progressTime = now
+			// A heartbeat that only carries the commit index is not worth a packet.
+			follower.progressTime, replica.isLazy = now, isHealthy && follower.MatchIndex == lastIndex
 			replica.sendHeartbeat(follower.ID)
+			replica.isLazy = false
 		}
 	}
 	if commitIndex == lastIndex || commitIndex > leadership.tickCommitIndex {

@@ -207,10 +207,10 @@ func (replica *Replica) removeLearner(done func(*pb.Error)) {
 
 // advanceMembership takes the next step of a move. A step that fails is taken again later.
 func (replica *Replica) advanceMembership() {
-	descriptor := replica.state.Descriptor
-	if !slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter }) {
+	if !replica.leadership.isMoving {
 		return
 	}
+	descriptor := replica.state.Descriptor
 	replica.requestTick()
 	if replica.checkDescriptorChange() != nil {
 		return

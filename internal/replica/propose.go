@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -143,7 +145,7 @@ func (replica *Replica) finishEntry() []byte {
 		leadership.proposed = append(leadership.proposed, proposedEntry{
 			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(),
 		})
-		leadership.batched, leadership.isBatchDue = make([]proposal, 0, count), false
+		leadership.batched, leadership.spareProposals, leadership.isBatchDue = slices.Grow(leadership.spareProposals, count), nil, false
 	}
 	return leadership.batch.Finish(first)
 }
@@ -152,7 +154,7 @@ func (replica *Replica) finishEntry() []byte {
 func (replica *Replica) proposeEntry(data []byte) {
 	replica.raft.Propose(data)
 	for _, follower := range replica.leadership.followers {
-		follower.held.byteCount += len(data)
+		follower.batch.AddEntry(len(data))
 	}
 	replica.markChanged()
 }
@@ -167,8 +169,11 @@ func (replica *Replica) deliverResults(entry raft.Entry, results []shard.Result)
 	if header, _ := shard.ReadEntryHeader(entry); header.FirstTimestamp != head.firstTimestamp {
 		return
 	}
-	leadership.proposed[0] = proposedEntry{}
-	leadership.proposed = leadership.proposed[1:]
+	if leadership.proposed[0] = (proposedEntry{}); len(leadership.proposed) == 1 {
+		leadership.proposed = leadership.proposed[:0] // The next entry reuses the array.
+	} else {
+		leadership.proposed = leadership.proposed[1:]
+	}
 	replica.host.proposalBytes -= head.byteCount
 	responses := make([]pb.Response, len(head.proposals))
 	for index, proposal := range head.proposals {
@@ -191,6 +196,9 @@ func (replica *Replica) deliverResults(entry raft.Entry, results []shard.Result)
 			responses[index].Write, responses[index].Error = result.Write, result.Error
 			proposal.respond(&responses[index])
 		}
+	}
+	if clear(head.proposals); cap(head.proposals) <= maxRetainedEntryCount {
+		leadership.spareProposals = head.proposals[:0]
 	}
 }
 

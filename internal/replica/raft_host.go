@@ -52,7 +52,7 @@ func (host raftHost) Send(raftMessage raft.Message) {
 		if !replica.addressVoteRequest(&message.Raft) {
 			return
 		}
-	case raft.Append, raft.AppendResponse:
+	case raft.Append, raft.AppendResponse, raft.Heartbeat, raft.HeartbeatResponse:
 		if replica.isLazy && !raftMessage.IsRejected {
 			message.flags = flagLazy
 		}

@@ -42,7 +42,7 @@ func (replica *Replica) OpenRejoin(isCoveredByLoss bool) rejoin.Machine {
 // OpenChildRejoin returns the incarnation of a shard that this replica has just split off.
 func (replica *Replica) OpenChildRejoin(isCoveredByLoss bool) rejoin.Machine {
 	view := &rejoin.View{
-		Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.state.Rejoins.GetTimestamp(replica.id),
+		Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 	}
 	return replica.rejoin.OpenChild(view, replica.host.drawIncarnation(), isCoveredByLoss)
 }
@@ -59,7 +59,7 @@ func (replica *Replica) getStoredRejoinRecord() rejoin.Record {
 }
 
 func (replica *Replica) getRejoinRecord() rejoin.Record {
-	return replica.rejoin.GetRecord(replica.state.Rejoins.GetTimestamp(replica.id))
+	return replica.rejoin.GetRecord(replica.appliedRejoinTimestamp)
 }
 
 func (replica *Replica) storeRejoinRecord() {
@@ -123,7 +123,7 @@ func (replica *Replica) makeRejoinView() (*rejoin.View, error) {
 		Voters: replica.getVoterConfiguration(), Generation: replica.state.Descriptor.Generation, LoggedDescriptor: logged,
 		Term: replica.raft.GetTerm(), LastEntry: rejoin.Position{Term: lastTerm, Index: lastIndex},
 		CommitIndex: replica.raft.GetCommitIndex(), AppliedIndex: replica.state.AppliedIndex, HighestTimestamp: replica.highestLogTimestamp,
-		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.state.Rejoins.GetTimestamp(replica.id),
+		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 		Leader: replica.leaderID, HasLostData: replica.hasLostData(), IsPreferred: replica.isPreferred,
 	}, err
 }

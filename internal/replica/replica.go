@@ -38,7 +38,9 @@ type Replica struct {
 	descriptorChangeIndexes []uint64
 	// loggedRejoins has the rejoins of the checkpoint and of every entry that the log has held since.
 	loggedRejoins shard.Rejoins
-	anchor        anchorEntry
+	// appliedRejoinTimestamp is that of this replica in state.Rejoins, which each append would otherwise search.
+	appliedRejoinTimestamp hlc.Timestamp
+	firstTimestamped       firstTimestampedEntry
 	// earlyDescriptor has the replicas of Raft's configuration while that is one step ahead of state.
 	earlyDescriptor *pb.ShardDescriptor
 
@@ -54,10 +56,10 @@ type Replica struct {
 
 	// finishSyncFunc is bound once, to avoid an allocation for each sync.
 	finishSyncFunc func()
-	// isLazy is set if the last append that the replica sent or received was lazy.
+	// isLazy makes appends, heartbeats and their responses lazy. A follower copies it from its leader's last message.
 	isLazy bool
 
-	queueMembership uint8
+	queueMembership uint16
 	isClosed        bool
 	// taskCount counts applies and checkpoints in flight. onStopped runs when it reaches zero.
 	taskCount int
@@ -79,6 +81,7 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 		loggedRejoins:       state.Rejoins,
 		checkpoint:          checkpointState{published: state},
 	}
+	replica.appliedRejoinTimestamp = state.Rejoins.GetTimestamp(replica.id)
 	replica.cacheMemberIDs()
 	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
 	stored, lastIndex := replica.group.GetHardState(), replica.group.GetLastIndex()
@@ -183,10 +186,16 @@ func (replica *Replica) handleTick() {
 	now := replica.host.Loop.GetMonotonicTime()
 	replica.tickRejoin(now)
 	replica.tickReads(now)
-	replica.tickLag(now)
-	replica.requestApply()
 	if replica.leadership != nil {
 		replica.tickLeader(now)
+	}
+}
+
+func (replica *Replica) runDeferredWork() {
+	replica.measureLag(replica.host.Loop.GetMonotonicTime())
+	replica.requestApply()
+	if replica.leadership != nil {
+		replica.releaseHeldAppends()
 	}
 }
 

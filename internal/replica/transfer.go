@@ -37,7 +37,7 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	}
 	replica.election.successor, replica.election.successorTerm = target.ID, leadership.term+1
 	leadership.nextTransferTime = replica.host.Loop.GetMonotonicTime() + transferRetryInterval
-	replica.promptAllFollowers()
+	replica.makeAllFollowersEager()
 	// A replica does not campaign before it has applied the membership changes that it knows of.
 	replica.sendHeartbeat(target.ID)
 	replica.raft.TransferLeadership(target.ID)

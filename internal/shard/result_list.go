@@ -10,12 +10,15 @@ import (
 // client is unanswered, the list holds the results of all its later ones.
 const maxResultBlockLength = 256
 
-// resultList holds results in order of sequence. The zero value is empty.
+// resultList holds results in order of sequence. The zero value is empty. It must not be copied.
 type resultList struct {
 	// blocks are not empty.
 	blocks [][]storedResult
 	// Results with a sequence below lowest are removed, but may still be in blocks.
 	lowest uint64
+	// These are the first arrays of blocks. Most clients have two results in a shard, which then cost no further cache miss.
+	inlineBlocks  [1][]storedResult
+	inlineResults [2]storedResult
 }
 
 // searchSequence returns where the result for sequence is or belongs. The list is not empty.
@@ -43,7 +46,7 @@ func (list *resultList) findResult(sequence uint64) (result storedResult, isFoun
 // addResult keeps an earlier result with the same sequence.
 func (list *resultList) addResult(result storedResult) {
 	if len(list.blocks) == 0 {
-		list.blocks = append(list.blocks, []storedResult{result})
+		list.blocks = append(list.inlineBlocks[:0], append(list.inlineResults[:0], result))
 		return
 	}
 	blockIndex, position, isFound := list.searchSequence(result.sequence)

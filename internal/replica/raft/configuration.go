@@ -69,6 +69,11 @@ func (node *Node) isVoter() bool {
 	return self != nil && self.Sets != Learner
 }
 
+// HasQuorum reports whether the members whose IDs satisfy isCounted are a quorum.
+func (node *Node) HasQuorum(isCounted func(identity.ReplicaID) bool) bool {
+	return node.hasQuorum(func(member *Progress) bool { return isCounted(member.ID) })
+}
+
 // hasQuorum reports whether the members that satisfy isCounted are a quorum.
 func (node *Node) hasQuorum(isCounted func(*Progress) bool) bool {
 	var oldMargin, newMargin int

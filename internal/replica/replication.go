@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/flow"
+	"github.com/wilvane/tidemark/internal/replica/raft"
+)
+
+const (
+	// maxEagerLagEntries excludes a neighbor that has returned and is catching up.
+	maxEagerLagEntries = 128
+	// hedgeCheckInterval is the period at which a leader with lazy followers checks for late responses.
+	hedgeCheckInterval = 10 * time.Millisecond
+)
+
+// chooseNeighbors follows a change of the followers, or of their health.
+func (replica *Replica) chooseNeighbors() {
+	var healthyNodes []identity.NodeID
+	for _, follower := range replica.leadership.followers {
+		if node := follower.ID.GetNode(); follower.Sets != raft.Learner && replica.isLive(follower.ID) && !replica.host.Liveness.IsDegraded(node) {
+			healthyNodes = append(healthyNodes, node)
+		}
+	}
+	neighbors := flow.FindNeighbors(replica.host.Node, healthyNodes)
+	for _, follower := range replica.leadership.followers {
+		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
+	}
+	replica.rankSuccessors()
+}
+
+// chooseEagerFollowers decides, for one cycle, whether the neighbors are enough.
+func (replica *Replica) chooseEagerFollowers() {
+	leadership, commitIndex := replica.leadership, replica.raft.GetCommitIndex()
+	isSteady := leadership.isReady && !leadership.isUrgent && replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex &&
+		replica.raft.GetTransferTarget() == 0 && !leadership.hedge.IsActive(replica.host.Loop.GetMonotonicTime())
+	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
+		return follower.isNeighbor && follower.isVerified && follower.MatchIndex+maxEagerLagEntries >= commitIndex &&
+			!replica.host.latencies.IsSlow(follower.ID.GetNode())
+	})
+}
+
+func (leadership *leadership) isEager(follower *follower) bool {
+	return !leadership.hasLazyFollowers || follower.isNeighbor || !follower.isVerified
+}
+
+// isKeepingUp reports whether follower lacks only entries that it could get within a round trip.
+func (leadership *leadership) isKeepingUp(follower *follower) bool {
+	return follower.MatchIndex >= leadership.tickCommitIndex || follower.batch.IsKeepingUp(follower.MatchIndex)
+}
+
+// sendAppends sends what Raft has for each follower, unless it is held.
+func (replica *Replica) sendAppends() {
+	if replica.leadership == nil {
+		return
+	}
+	for _, follower := range replica.leadership.followers {
+		if !replica.raft.HasAppend(follower.Progress) {
+			continue
+		}
+		isLazy := !replica.leadership.isEager(follower) && follower.State == raft.Replicating
+		decision := follower.batch.Decide(isLazy, follower.NextIndex-1, replica.raft.GetLastIndex(), replica.raft.GetCommitIndex())
+		if decision != flow.SendNow && replica.raft.GetCommitIndex() < replica.raft.GetLastIndex() {
+			replica.requestHedgeCheck()
+		}
+		if decision == flow.Hold {
+			replica.requestDeferredWork()
+		} else {
+			replica.releaseAppends(follower, decision == flow.SendLazily)
+		}
+	}
+}
+
+// releaseAppends sends follower everything that Raft and the backlog's limit permit.
+func (replica *Replica) releaseAppends(follower *follower, isLazy bool) {
+	if follower.batch.IsHeld() && follower.MatchIndex+1 == follower.NextIndex {
+		follower.progressTime = replica.host.Loop.GetMonotonicTime()
+	}
+	replica.requestTick()
+	follower.batch.Release()
+	replica.isLazy = isLazy
+	for canSend := true; canSend && replica.raft.HasAppend(follower.Progress); {
+		canSend = replica.sendAppend(follower)
+	}
+	replica.isLazy = false
+	sentIndex := follower.NextIndex - 1
+	if !follower.batch.IsLazy() && follower.sampleIndex == 0 && follower.State == raft.Replicating && sentIndex > follower.MatchIndex {
+		follower.sampleIndex, follower.sampleTime = sentIndex, replica.host.Loop.GetMonotonicTime()
+	}
+}
+
+// sendAppend sends follower one append, and reports whether another may follow now.
+func (replica *Replica) sendAppend(follower *follower) bool {
+	host, firstIndex, maxEntryCount := replica.host, follower.NextIndex, math.MaxInt
+	if replica.group.IsUncached(firstIndex) && firstIndex <= replica.state.AppliedIndex {
+		startTime := host.Loop.GetMonotonicTime()
+		if delay := host.backlog.GetDelay(startTime); delay > 0 {
+			if host.throttledLeaders.addReplica(replica) {
+				host.stats.BacklogPauses++
+				host.Loop.Schedule(delay, func() { host.throttledLeaders.drainReplicas((*Replica).markChanged) })
+			}
+			return false
+		}
+		maxEntryCount = flow.MaxBacklogEntryCount
+		defer func() {
+			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex)
+		}()
+	}
+	needsSnapshot, err := replica.raft.SendAppend(follower.Progress, maxEntryCount)
+	if needsSnapshot {
+		host.Listener.OnSnapshotNeeded(replica, follower.ID)
+	}
+	return err == nil // The log has reported an error.
+}
+
+// releaseHeldAppends sends the lazy followers their entries.
+func (replica *Replica) releaseHeldAppends() {
+	for _, follower := range replica.leadership.followers {
+		if follower.batch.IsHeld() {
+			replica.releaseAppends(follower, true)
+		}
+	}
+}
+
+func (replica *Replica) requestHedgeCheck() {
+	if host := replica.host; host.lazyLeaders.addReplica(replica) {
+		host.Loop.Schedule(hedgeCheckInterval, func() { host.lazyLeaders.drainReplicas((*Replica).checkHedge) })
+	}
+}
+
+func (replica *Replica) checkHedge() {
+	leadership := replica.leadership
+	if leadership == nil {
+		return
+	}
+	now, limit := replica.host.Loop.GetMonotonicTime(), replica.host.latencies.GetLimit()
+	commitIndex, lastIndex := replica.raft.GetCommitIndex(), replica.raft.GetLastIndex()
+	switch {
+	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit, leadership.confirmation.isOverdue(now, limit+hedgeCheckInterval/2):
+		replica.host.stats.Hedges++
+		leadership.hedge.Start(now)
+		replica.makeAllFollowersEager()
+	case commitIndex < lastIndex, len(leadership.confirmation.rounds) > 0:
+		replica.requestHedgeCheck()
+	}
+}
+
+// makeAllFollowersEager sends the lazy followers the entries and the confirmation that they lack.
+func (replica *Replica) makeAllFollowersEager() {
+	leadership := replica.leadership
+	leadership.hasLazyFollowers = false
+	for _, follower := range leadership.followers {
+		if follower.batch.IsHeld() {
+			replica.releaseAppends(follower, false)
+		} else if follower.batch.IsLazy() && follower.MatchIndex < replica.raft.GetLastIndex() {
+			replica.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
+		}
+	}
+	if len(leadership.confirmation.rounds) > 0 {
+		replica.sendConfirmation(true)
+	}
+}
