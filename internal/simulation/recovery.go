@@ -50,7 +50,7 @@ func (cluster *cluster) checkRecovery() {
 	if cluster.failure == nil && cluster.waitsForErasure {
 		purge := cluster.history.acknowledged[len(cluster.history.acknowledged)-1]
 		if cluster.hasLargeClockErrors { // The history of a shard that is ahead ends only after the clocks reach it.
-			cluster.runFor(max(hlc.Timestamp(purge.Commit).ToTime().Sub(cluster.world.GetWallTime()), 0))
+			cluster.world.AdvanceWallTime(max(hlc.Timestamp(purge.Commit).ToTime().Sub(cluster.world.GetWallTime()), 0))
 		}
 		cluster.requireProgress(func() error {
 			if actual := cluster.observed.erasedThrough; uint64(actual) < purge.Commit {

@@ -48,6 +48,8 @@ type World struct {
 	filter, duplicationFilter Filter
 	interceptors              []*Interceptor
 	processCount              int
+	// skippedWallTime is the sum of the arguments of AdvanceWallTime.
+	skippedWallTime time.Duration
 }
 
 // NewWorld returns an empty world with DefaultConditions.
@@ -72,7 +74,10 @@ func (world *World) NewRandom() *rand.Rand {
 func (world *World) GetMonotonicTime() time.Duration { return world.now }
 
 // GetWallTime returns the true wall time, without any skew.
-func (world *World) GetWallTime() time.Time { return StartTime.Add(world.now) }
+func (world *World) GetWallTime() time.Time { return StartTime.Add(world.now + world.skippedWallTime) }
+
+// AdvanceWallTime steps the true wall time, and with it that of every process. It affects no monotonic clock or timer.
+func (world *World) AdvanceWallTime(duration time.Duration) { world.skippedWallTime += duration }
 
 // Schedule runs callback after delay, outside every process.
 func (world *World) Schedule(delay time.Duration, callback func()) env.Timer {
