@@ -112,6 +112,12 @@ type File interface {
 	// StartWriteback waits for the previous writeback, and starts one of the unwritten data, so
 	// that a later sync of any file has little to wait for. It makes nothing durable.
 	StartWriteback() error
+	// TryReadAt fills destination if that needs no disk read. Otherwise it acts as StartReadahead, and returns false.
+	TryReadAt(destination []byte, offset int64) bool
+	// ReadOnceAt is ReadAt for data that should not displace other data from the page cache.
+	ReadOnceAt(destination []byte, offset int64) (int, error)
+	// DisableReadahead limits this handle's disk reads to the ranges that it requests.
+	DisableReadahead()
 	// StartReadahead asks the disk for a range that ReadAt will soon need. It may do nothing.
 	StartReadahead(offset, length int64)
 	Truncate(size int64) error

@@ -156,7 +156,7 @@ func TestSkippingHiddenRowsKeepsReadErrors(t *testing.T) {
 	keys := makeNumberedKeys(5000)
 	for failedRead, hasFailed := 0, true; hasFailed; failedRead++ {
 		shard := newFixture(t)
-		for timestamp := range hlc.Timestamp(2) {
+		for timestamp := range hlc.Timestamp(3) {
 			shard.putKeys(10+timestamp, keys...)
 			shard.publishCheckpoint(0)
 		}

@@ -53,6 +53,8 @@ func isReadBlocked(triggerPath string) bool {
 	return err == nil
 }
 
+func (readFaultFile) TryReadAt([]byte, int64) bool { return false }
+
 func (file readFaultFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if os.Rename(file.triggerPath, file.triggerPath+blockedSuffix) != nil {
 		return file.File.ReadAt(buffer, offset)

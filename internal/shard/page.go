@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -12,6 +13,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 )
 
 // The protobuf tags of ScanResponse.rows and of the fields of Row.
@@ -151,16 +153,25 @@ func getRowLimit(request *pb.ScanRequest) int { return int(cmp.Or(request.Limit,
 // Scan reads one page of a span within the shard at readTimestamp. It reports failures as Get does.
 // A page that ends at the work limit may be short or empty. The rows of the response must not be modified.
 func (machine *Machine) Scan(request *pb.ScanRequest, readTimestamp hlc.Timestamp) (*pb.Response, error) {
-	return machine.scanPage(request, readTimestamp, machine.pageCache)
+	return machine.scanPage(request, readTimestamp, machine.pageCache, lsm.ReadBlocking)
 }
 
-func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Timestamp, cache *PageCache) (response *pb.Response, err error) {
+// TryScan is Scan, but returns lsm.ErrWouldBlock if mode does not permit the read.
+func (machine *Machine) TryScan(request *pb.ScanRequest, readTimestamp hlc.Timestamp, mode lsm.ReadMode) (*pb.Response, error) {
+	return machine.scanPage(request, readTimestamp, machine.pageCache, mode)
+}
+
+func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Timestamp, cache *PageCache,
+	mode lsm.ReadMode) (response *pb.Response, err error) {
 	span := request.Span.GetKeySpan()
 	view, failure := machine.acquireView(span, readTimestamp)
 	if failure != nil {
 		return &pb.Response{Error: failure}, nil
 	}
 	defer view.Release()
+	if view, err = view.WithReadMode(mode); err != nil {
+		return nil, err
+	}
 	if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
 		response, err = page.serveRequest(view, request, readTimestamp)
 		cache.unlockPage(page)
@@ -170,7 +181,10 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 		builder.unread, err = view.ScanPage(span, readTimestamp, request.Reverse, builder.visitRow)
 		response = builder.makeResponse(request, readTimestamp)
 	}
-	if err != nil {
+	if errors.Is(err, lsm.ErrWouldBlock) {
+		cache.forgetMiss(machine.pageCacheID, request)
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("scan %s at timestamp %d: %w", span, readTimestamp, err)
 	}
 	return response, nil

@@ -32,6 +32,8 @@ type PageCache struct {
 	// recentHashes admits a request on its second arrival, so that one-time scans copy and evict nothing.
 	recentHashes []uint32
 	stats        PageCacheStats
+	// unfinishedCount is the number of counted misses whose reads will be repeated.
+	unfinishedCount int
 }
 
 // PageCacheStats describes a PageCache. A hit is a scan that read only the changes since the last one.
@@ -97,8 +99,29 @@ func (cache *PageCache) lockPage(machineID uint64, request *pb.ScanRequest, read
 		page.isLocked, page.isUsed = true, true
 		return page
 	}
-	cache.stats.MissCount++
+	cache.countMissLocked()
 	return nil
+}
+
+// forgetMiss keeps the repetition of an unfinished read from counting as a second request, which would admit its page.
+func (cache *PageCache) forgetMiss(machineID uint64, request *pb.ScanRequest) {
+	if cache == nil {
+		return
+	}
+	hash := xxhash.Sum64(appendPageKey(make([]byte, 0, 128), machineID, request))
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.recentHashes[hash%uint64(len(cache.recentHashes))] = 0
+	cache.unfinishedCount++
+}
+
+// countMissLocked omits the repetitions of unfinished reads.
+func (cache *PageCache) countMissLocked() {
+	if cache.unfinishedCount > 0 {
+		cache.unfinishedCount--
+	} else {
+		cache.stats.MissCount++
+	}
 }
 
 // unlockPage charges the page's new size, and evicts pages to make space.
@@ -108,7 +131,7 @@ func (cache *PageCache) unlockPage(page *cachedPage) {
 	if page.isLocked = false; page.isUpdated {
 		cache.stats.HitCount++
 	} else {
-		cache.stats.MissCount++
+		cache.countMissLocked()
 	}
 	if !page.isEvicted {
 		size := int64(pageOverheadBytes + len(page.key) + cap(page.data) + 4*cap(page.bounds))

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
@@ -78,13 +80,17 @@ func (test *cacheTest) applyRandomStep() {
 // scanBothWays returns the encoded responses, and the cached one itself.
 func (test *cacheTest) scanBothWays(request *pb.ScanRequest, readTimestamp hlc.Timestamp) (expected []byte, actual *pb.Response, err error) {
 	machine := test.machines[firstShardID]
-	uncached, err := machine.scanPage(request, readTimestamp, nil)
+	uncached, err := machine.scanPage(request, readTimestamp, nil, lsm.ReadBlocking)
 	if err != nil {
 		return nil, nil, err
 	}
 	defer RecycleResponse(uncached)
 	expected, _ = uncached.MarshalVT()
-	actual, err = machine.scanPage(request, readTimestamp, test.cache)
+	for _, mode := range []lsm.ReadMode{lsm.ReadCached, lsm.ReadNonBlocking, lsm.ReadBlocking} {
+		if actual, err = machine.scanPage(request, readTimestamp, test.cache, mode); !errors.Is(err, lsm.ErrWouldBlock) {
+			break
+		}
+	}
 	return expected, actual, err
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 
@@ -54,13 +55,24 @@ func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, rea
 
 // Get reads key at readTimestamp. A refusal is in the response; an error means corruption or failed I/O.
 func (machine *Machine) Get(key []byte, readTimestamp hlc.Timestamp) (*pb.Response, error) {
+	return machine.TryGet(key, readTimestamp, lsm.ReadBlocking)
+}
+
+// TryGet is Get, but returns lsm.ErrWouldBlock if mode does not permit the read.
+func (machine *Machine) TryGet(key []byte, readTimestamp hlc.Timestamp, mode lsm.ReadMode) (*pb.Response, error) {
 	view, failure := machine.acquireView(keyspan.FromKey(key), readTimestamp)
 	if failure != nil {
 		return &pb.Response{Error: failure}, nil
 	}
 	defer view.Release()
-	value, timestamp, isFound, err := view.Get(key, readTimestamp)
+	restricted, err := view.WithReadMode(mode)
 	if err != nil {
+		return nil, err
+	}
+	value, timestamp, isFound, err := restricted.Get(key, readTimestamp)
+	if errors.Is(err, lsm.ErrWouldBlock) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("get at timestamp %d: %w", readTimestamp, err)
 	}
 	response := &pb.GetResponse{ReadTimestamp: uint64(readTimestamp)}

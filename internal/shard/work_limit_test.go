@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 )
 
 const skippedDeleteCount = 100_000
@@ -39,7 +40,7 @@ func TestPageBehindManyDeletesEndsAtTheWorkLimit(t *testing.T) {
 		for range 2 {
 			var actual [][]byte
 			for request := (&pb.ScanRequest{Span: &pb.Span{}, Reverse: isReverse}); request.Span != nil; {
-				response, err := test.machines[firstShardID].scanPage(request, test.log.highest, test.cache)
+				response, err := test.machines[firstShardID].scanPage(request, test.log.highest, test.cache, lsm.ReadBlocking)
 				require.NoError(t, err)
 				var page pb.ScanResponse
 				require.NoError(t, page.UnmarshalVT(response.Scan.EncodedRows))

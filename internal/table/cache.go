@@ -11,7 +11,10 @@ import (
 // load. Readers pin nothing, because an evicted block lives until the garbage collector frees it.
 type blockCache struct {
 	capacityBytes int64
-	missCount     atomic.Int64
+	// Other users of sharedBytes, which includes usedBytes, lower the capacity to no less than minCapacityBytes.
+	sharedBytes      *atomic.Int64
+	minCapacityBytes int64
+	missCount        atomic.Int64
 
 	mutex     sync.Mutex
 	blocks    []*block
@@ -25,11 +28,18 @@ func (current *block) markReferenced() {
 	}
 }
 
+func (cache *blockCache) acceptsSize(byteCount int64) bool { return byteCount <= cache.capacityBytes/4 }
+
+func (cache *blockCache) addUsedBytes(delta int64) {
+	cache.usedBytes += delta
+	cache.sharedBytes.Add(delta)
+}
+
 // addBlock caches loaded in slot, unless the slot is taken or the block is too large.
 func (cache *blockCache) addBlock(slot *atomic.Pointer[block], loaded *block) {
 	cache.missCount.Add(1)
 	size := loaded.getMemoryBytes()
-	if size > cache.capacityBytes/4 {
+	if !cache.acceptsSize(size) {
 		return
 	}
 	cache.mutex.Lock()
@@ -37,16 +47,21 @@ func (cache *blockCache) addBlock(slot *atomic.Pointer[block], loaded *block) {
 	if slot.Load() != nil {
 		return
 	}
-	for cache.usedBytes+size > cache.capacityBytes {
+	cache.reserveLocked(size)
+	loaded.slot, loaded.cacheIndex = slot, len(cache.blocks)
+	cache.blocks = append(cache.blocks, loaded)
+	cache.addUsedBytes(size)
+	slot.Store(loaded)
+}
+
+// reserveLocked evicts blocks until size more bytes fit.
+func (cache *blockCache) reserveLocked(size int64) {
+	for len(cache.blocks) > 0 && cache.usedBytes+size > cache.minCapacityBytes && cache.sharedBytes.Load()+size > cache.capacityBytes {
 		cache.hand = (cache.hand + 1) % len(cache.blocks)
 		if candidate := cache.blocks[cache.hand]; !candidate.isReferenced.Swap(false) {
 			cache.evictLocked(candidate)
 		}
 	}
-	loaded.slot, loaded.cacheIndex = slot, len(cache.blocks)
-	cache.blocks = append(cache.blocks, loaded)
-	cache.usedBytes += size
-	slot.Store(loaded)
 }
 
 // evictLocked removes a cached block and its descendants, which no reader could find again.
@@ -57,7 +72,7 @@ func (cache *blockCache) evictLocked(evicted *block) {
 	moved.cacheIndex = evicted.cacheIndex
 	cache.blocks[moved.cacheIndex], cache.blocks[lastIndex] = moved, nil
 	cache.blocks = cache.blocks[:lastIndex]
-	cache.usedBytes -= evicted.getMemoryBytes()
+	cache.addUsedBytes(-evicted.getMemoryBytes())
 	evicted.slot.Store(nil)
 	evicted.slot = nil
 }
@@ -70,11 +85,11 @@ func (cache *blockCache) evictChildrenLocked(parent *block) {
 	}
 }
 
-// evictTable takes the mutex once for each child of root, so that readers do not wait for all.
-func (cache *blockCache) evictTable(root *block) {
-	for index := range root.children {
+// evictSlots takes the mutex once for each slot, so that readers do not wait for all.
+func (cache *blockCache) evictSlots(slots []atomic.Pointer[block]) {
+	for index := range slots {
 		cache.mutex.Lock()
-		if child := root.children[index].Load(); child != nil {
+		if child := slots[index].Load(); child != nil {
 			cache.evictLocked(child)
 		}
 		cache.mutex.Unlock()

@@ -34,22 +34,15 @@ func (whole WholeBlock) ListEntries(firstIndex int) iter.Seq[*Entry] {
 }
 
 // AddBlock appends the entries of whole, which must sort after the previous one, and moves its
-// cursor past them. The block keeps its compression and its filter.
+// cursor past them. The block keeps its compression.
 func (writer *Writer) AddBlock(whole WholeBlock) error {
-	if writer.levels[0].count > 0 {
-		writer.finishBlock(0)
-	}
+	writer.finishDataBlock()
 	for entry := range whole.ListEntries(0) {
-		writer.collector.addEntry(entry)
+		writer.observeEntry(entry)
 	}
 	cursor := whole.cursor
-	reference, handle := cursor.bulkReference, decodeBlockHandle(cursor.bulkReference.Value)
-	start, offset := writer.beginBlock()
-	writer.pending = append(writer.pending, cursor.bulkReader.getStoredBlock(handle)[:handle.length-checksumBytes]...)
-	writer.pending = appendChecksum(writer.pending, start, writer.id.getChecksumSeed(offset))
-	var valueBuffer [512]byte
-	reference.Value = append(blockHandle{offset, handle.length}.appendTo(valueBuffer[:0]), reference.Value[blockHandleBytes:]...)
-	writer.addReference(0, &reference)
+	stored := cursor.dataReader.getStoredBlock(cursor.bulkHandle)
+	writer.unindexed.handle = writer.storeEncodedBlock(stored[:len(stored)-checksumBytes])
 	cursor.leaf.low = cursor.leaf.high
 	return writer.err
 }

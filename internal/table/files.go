@@ -42,6 +42,9 @@ func ParseFileName(name string) (Number, bool) {
 	return Number(number), hasSuffix && err == nil
 }
 
+// ErrWouldBlock is the error of a read that its ReadMode does not permit.
+var ErrWouldBlock = errors.New("the read would block")
+
 // fileCache keeps at most capacity files open, besides those that are being read.
 type fileCache struct {
 	fs        env.FS
@@ -78,6 +81,7 @@ func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open table %d: %w", number, err)
 	}
+	handle.DisableReadahead() // Cursors know better which blocks they need.
 	file := &openFile{File: handle, number: number, referenceCount: 2}
 	file.element = cache.recency.PushFront(file)
 	cache.files[number] = file
@@ -122,13 +126,23 @@ func (cache *fileCache) evictAll() {
 }
 
 // readAt fills destination. A file that ends too early is corrupt.
-func (cache *fileCache) readAt(number Number, destination []byte, offset int64) error {
+func (cache *fileCache) readAt(number Number, destination []byte, offset int64, mode ReadMode) error {
 	file, err := cache.acquireFile(number)
 	if err != nil {
 		return err
 	}
 	defer cache.releaseFile(file)
-	count, err := file.ReadAt(destination, offset)
+	var count int
+	switch {
+	case mode == ReadBlocking:
+		count, err = file.ReadAt(destination, offset)
+	case mode == readOnce:
+		count, err = file.ReadOnceAt(destination, offset)
+	case file.TryReadAt(destination, offset):
+		return nil
+	default:
+		return ErrWouldBlock
+	}
 	switch {
 	case count == len(destination):
 		return nil
@@ -155,9 +169,16 @@ func (cache *fileCache) getSize(number Number) (int64, error) {
 	return file.GetSize()
 }
 
-// VerifyMetadata reads again the parts of the file that an open table keeps in memory.
+// VerifyMetadata reads the parts of the file that a cursor does not read.
 func (table *Table) VerifyMetadata() error {
-	_, err := table.store.OpenTable(table.Number)
+	reopened, err := table.store.readTable(table.Number)
+	if err != nil || !reopened.HasFilterBlocks() {
+		return err
+	}
+	filters := FilterReader{Table: reopened}
+	for index := 0; index < reopened.filters.getCount() && err == nil; index++ {
+		err = filters.readFilter(index)
+	}
 	return err
 }
 

@@ -42,14 +42,17 @@ func (entry *Entry) GetRecordSize() int {
 
 // AppendRecord appends the entry's record to destination.
 func (entry *Entry) AppendRecord(destination []byte) []byte {
-	destination = binary.LittleEndian.AppendUint64(destination, uint64(entry.Timestamp))
-	destination = binary.LittleEndian.AppendUint64(destination,
-		uint64(len(entry.Key))|uint64(entry.getFlags())<<16|uint64(len(entry.Value))<<32)
+	destination = appendRecordHeader(destination, entry.Timestamp, len(entry.Key), entry.getFlags(), len(entry.Value))
 	destination = append(append(destination, entry.Key...), entry.Value...)
 	if entry.HasID() {
 		destination = appendRequestID(destination, entry.ID)
 	}
 	return destination
+}
+
+func appendRecordHeader(destination []byte, timestamp hlc.Timestamp, keyLength int, flags byte, valueLength int) []byte {
+	destination = binary.LittleEndian.AppendUint64(destination, uint64(timestamp))
+	return binary.LittleEndian.AppendUint64(destination, uint64(keyLength)|uint64(flags)<<16|uint64(valueLength)<<32)
 }
 
 // getRecordSize returns the size of the record at the start of data, or zero if data is too short.

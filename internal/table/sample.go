@@ -80,10 +80,10 @@ func (sampler *blockSampler) listChildren(parent *block, lowerBound []byte) (chi
 func (sampler *blockSampler) sampleChild(child sampledChild, height, blockCount int, weight float64) bool {
 	if height > 0 {
 		var index *block
-		index, sampler.err = sampler.reader.readBlock(sampler.table, child.handle, true)
+		index, sampler.err = sampler.reader.readBlock(sampler.table, child.handle, true, ReadBlocking)
 		return sampler.err == nil && sampler.sampleChildren(index, child.lowerBound, height, blockCount, weight)
 	}
-	if sampler.err = sampler.reader.fillBlock(&sampler.leaf, sampler.table, child.handle, false, 0); sampler.err != nil {
+	if sampler.err = sampler.reader.fillBlock(&sampler.leaf, sampler.table, child.handle, false, readOnce); sampler.err != nil {
 		return false
 	}
 	var entry Entry

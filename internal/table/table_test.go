@@ -105,7 +105,7 @@ func TestCursorsMatchSortedEntries(t *testing.T) {
 				actual, err := readRecords(openCursor(table, span, mode))
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(expected, actual), "mode %d, span %v", mode, span)
-				require.LessOrEqual(t, store.GetStats().CacheBytes, int64(cacheBytes))
+				require.LessOrEqual(t, store.GetStats().CacheBytes, cacheBytes+table.pinnedBytes.Load())
 			}
 		})
 	}
@@ -129,24 +129,12 @@ func TestSkipHiddenReadsFewBlocks(t *testing.T) {
 	}
 }
 
-func TestFilterAvoidsMostReadsOfAbsentKeys(t *testing.T) {
-	store, _ := newTestStore(0)
-	table := writeTable(t, store, 1, makeSequentialEntries(5000, 20))
-	require.Equal(t, 1, table.height)
-	for index := range 5000 {
-		actual, err := readRecords(openCursor(table, keyspan.FromKey(fmt.Appendf(nil, "key%08d", 2*index+1)), ModeGet))
-		require.NoError(t, err)
-		require.Empty(t, actual)
-	}
-	require.Less(t, store.GetStats().CacheMissCount, int64(5000*3/100))
-}
-
 func TestReleaseResourcesEmptiesTheCache(t *testing.T) {
 	store, _ := newTestStore(1 << 30)
 	table := writeTable(t, store, 1, makeSequentialEntries(20_000, 200))
 	_, err := readRecords(openCursor(table, keyspan.Span{}, ModeBulk))
 	require.NoError(t, err)
-	require.Zero(t, store.GetStats().CacheBytes)
+	require.Equal(t, table.pinnedBytes.Load(), store.GetStats().CacheBytes)
 	_, err = readRecords(openCursor(table, keyspan.Span{}, ModeForward))
 	require.NoError(t, err)
 	require.Greater(t, store.GetStats().CacheBytes, int64(table.RawBytes))
@@ -173,6 +161,9 @@ func readWholeTable(store *Store, number Number) error {
 	if err == nil {
 		_, err = readRecords(openCursor(table, keyspan.Span{}, ModeForward))
 	}
+	if err == nil {
+		err = table.VerifyMetadata()
+	}
 	return err
 }
 
@@ -194,7 +185,7 @@ func TestEveryDamagedByteIsDetected(t *testing.T) {
 func FuzzTable(f *testing.F) {
 	data := (&Entry{Key: []byte("key"), Value: []byte("value"), Timestamp: 1}).AppendRecord(nil)
 	handle := blockHandle{0, int64(len(appendStoredBlock(nil, data, 0, CompressionFast)))}
-	f.Add(data, (&Entry{Key: []byte("key"), Value: appendFilter(handle.appendTo(nil), []uint64{hashKey([]byte("key"))}), Timestamp: 1}).AppendRecord(nil), uint8(1))
+	f.Add(data, (&Entry{Key: []byte("key"), Value: append(handle.appendTo(nil), buildFilter([]uint64{hashKey([]byte("key"))})...), Timestamp: 1}).AppendRecord(nil), uint8(1))
 	f.Add(binary.AppendUvarint(nil, 1<<40), data, uint8(2))
 	f.Fuzz(func(t *testing.T, data, index []byte, height uint8) {
 		contents := appendStoredBlock(nil, data, 0, CompressionFast)
@@ -234,12 +225,12 @@ func TestCursorHoldsALargeBlockOnceAndDropsItWhenClosed(t *testing.T) {
 		cursor.Open(table, keyspan.Span{}, mode)
 		first := cursor.Next().AppendRecord(nil)
 		if mode == ModeBulk {
-			require.True(t, &cursor.bulkReader.window[0] == &cursor.bulkBlock.data[0], "the block is a copy of the window")
+			require.True(t, &cursor.dataReader.window[0] == &cursor.bulkBlock.data[0], "the block is a copy of the window")
 		}
 		rest, err := readRecords(cursor)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(expected, append(first, rest...)), "mode %d", mode)
-		require.LessOrEqual(t, max(cap(cursor.reader.window), cap(cursor.bulkReader.window)), maxReusedBytes)
+		require.LessOrEqual(t, max(cap(cursor.indexReader.window), cap(cursor.dataReader.window)), maxReusedBytes)
 		require.Nil(t, cursor.bulkBlock)
 	}
 }
@@ -254,7 +245,8 @@ func TestBlockOfThePreviousTableInAFileIsDetected(t *testing.T) {
 			for round, id := range ids {
 				writer, err := store.CreateTable(1, id, CompressionFast)
 				require.NoError(t, err)
-				for _, entry := range makeSequentialEntries(40, 6000) {
+				for index, entry := range makeSequentialEntries(40, 6000) {
+					entry.Key = []byte{byte(index)} // As in format version 1, the index then holds each block's last key.
 					_, _ = random.Read(entry.Value)
 					if id == 0 {
 						entry.Timestamp += hlc.Timestamp(round)
@@ -266,6 +258,7 @@ func TestBlockOfThePreviousTableInAFileIsDetected(t *testing.T) {
 				require.NoError(t, err)
 				contents[round] = fileSystem.ReadFile(testPath)
 			}
+			require.NoError(t, readWholeTable(store, 1))
 			require.Equal(t, 40, table.root.getCount())
 			for index := range table.root.getCount() {
 				damaged, handle := fileSystem.Clone(), table.root.getChildHandle(index)

@@ -7,42 +7,22 @@ import (
 	"sync"
 
 	"github.com/wilvane/tidemark/internal/env"
-	"github.com/wilvane/tidemark/internal/hlc"
 )
 
 const (
-	// A block ends before the record that would take it past blockBytes, or past
-	// minIndexRecordCount times the record's key, so that long keys do not inflate the index.
-	blockBytes          = 8 << 10
-	minIndexRecordCount = 16
+	// A data block ends before the record that would take it past blockBytes, or past
+	// blockToKeyRatio times the record's key, so that long keys do not inflate the index.
+	blockBytes      = 8 << 10
+	blockToKeyRatio = 16
 
 	writeBufferBytes = 512 << 10
 )
 
-// blockBuilder collects the records of one level's next block.
-type blockBuilder struct {
-	records      []byte
-	count        int
-	lastOffset   int
-	maxTimestamp hlc.Timestamp
-}
-
-func (builder *blockBuilder) addRecord(entry *Entry) {
-	builder.lastOffset = len(builder.records)
-	builder.records = entry.AppendRecord(builder.records)
-	builder.count++
-	builder.maxTimestamp = max(builder.maxTimestamp, entry.Timestamp)
-}
-
-func (builder *blockBuilder) hasRoom(entry *Entry) bool {
-	return builder.count == 0 || len(builder.records)+entry.GetRecordSize() <= max(blockBytes, minIndexRecordCount*len(entry.Key))
-}
-
 // writerBuffers is the memory that writers reuse.
 type writerBuffers struct {
-	// levels[0] builds data blocks, and each later level the index of the one before.
-	levels [maxHeight + 1]blockBuilder
-	// hashes belong to the keys in levels[0].
+	// records is the next data block.
+	records []byte
+	// hashes belong to the keys of the next filter block.
 	hashes []uint64
 	// pending holds the stored blocks after Writer.writtenBytes.
 	pending []byte
@@ -59,9 +39,13 @@ type Writer struct {
 	id            ID
 	file          env.File
 	collector     propertyCollector
-	height        int
 	compression   Compression
 	isOverwriting bool
+	// unindexed describes the last data block. It has a handle from when that is stored until the next key is known.
+	unindexed childReference
+	index     indexLevel
+	// filterRecords is the index block of the filter blocks.
+	filterRecords []byte
 
 	// AfterWrite, if set, runs after each large write to the file, and may block.
 	AfterWrite func(byteCount int)
@@ -104,38 +88,42 @@ func (store *Store) newWriter(number Number, id ID, file env.File, compression C
 
 // Add appends entry, which must sort after the previous one.
 func (writer *Writer) Add(entry *Entry) error {
-	data := &writer.levels[0]
-	if !data.hasRoom(entry) {
-		writer.finishBlock(0)
+	if len(writer.records)+entry.GetRecordSize() > max(blockBytes, blockToKeyRatio*len(entry.Key)) {
+		writer.finishDataBlock()
 	}
-	if isNewKey := writer.collector.addEntry(entry); isNewKey || data.count == 0 {
-		writer.hashes = append(writer.hashes, hashKey(entry.Key))
-	}
-	data.addRecord(entry)
+	writer.observeEntry(entry)
+	writer.records = entry.AppendRecord(writer.records)
 	return writer.err
 }
 
-// finishBlock stores the level's block, and adds it to the level above.
-func (writer *Writer) finishBlock(level int) {
-	builder := &writer.levels[level]
-	var valueBuffer [512]byte
-	entry := Entry{Key: GetRecordKey(builder.records[builder.lastOffset:]), Timestamp: builder.maxTimestamp}
-	entry.Value = writer.storeBlock(builder.records).appendTo(valueBuffer[:0])
-	if level == 0 {
-		entry.Value, writer.hashes = appendFilter(entry.Value, writer.hashes), writer.hashes[:0]
+// observeEntry adds entry to the index, the filters and the properties.
+func (writer *Writer) observeEntry(entry *Entry) {
+	reference := &writer.unindexed
+	if reference.handle.length != 0 {
+		reference.key = shortenSeparator(append(reference.key[:0], writer.collector.lastKey...), entry.Key)
+		writer.index.addReference(*reference)
+		reference.handle, reference.maxTimestamp = blockHandle{}, 0
 	}
-	writer.addReference(level, &entry)
-	*builder = blockBuilder{records: builder.records[:0]}
+	reference.maxTimestamp = max(reference.maxTimestamp, entry.Timestamp)
+	if isNewKey := writer.collector.addEntry(entry); isNewKey {
+		if writer.hashes = append(writer.hashes, hashKey(entry.Key)); len(writer.hashes) == filterKeyCount {
+			writer.finishFilterBlock()
+		}
+	}
 }
 
-// addReference adds the index record of a stored block of level to the level above.
-func (writer *Writer) addReference(level int, reference *Entry) {
-	parent := &writer.levels[level+1]
-	if parent.count >= minIndexRecordCount && !parent.hasRoom(reference) {
-		writer.finishBlock(level + 1)
+func (writer *Writer) finishDataBlock() {
+	if len(writer.records) > 0 {
+		writer.unindexed.handle, writer.records = writer.storeBlock(writer.records), writer.records[:0]
 	}
-	parent.addRecord(reference)
-	writer.height = max(writer.height, level+1)
+}
+
+func (writer *Writer) finishFilterBlock() {
+	if len(writer.hashes) > 0 {
+		handle := writer.storeBlock((&Entry{Value: buildFilter(writer.hashes)}).AppendRecord(nil))
+		writer.filterRecords = (&Entry{Key: writer.collector.lastKey, Value: handle.appendTo(nil)}).AppendRecord(writer.filterRecords)
+		writer.hashes = writer.hashes[:0]
+	}
 }
 
 // beginBlock returns the position of the next block in pending, and in the file.
@@ -149,6 +137,13 @@ func (writer *Writer) beginBlock() (start int, offset int64) {
 func (writer *Writer) storeBlock(records []byte) blockHandle {
 	start, offset := writer.beginBlock()
 	writer.pending = appendStoredBlock(writer.pending, records, writer.id.getChecksumSeed(offset), writer.compression)
+	return blockHandle{offset, int64(len(writer.pending) - start)}
+}
+
+// storeEncodedBlock stores a payload that ends with its encoding.
+func (writer *Writer) storeEncodedBlock(encoded []byte) blockHandle {
+	start, offset := writer.beginBlock()
+	writer.pending = appendChecksum(append(writer.pending, encoded...), start, writer.id.getChecksumSeed(offset))
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
 
@@ -197,17 +192,36 @@ func (writer *Writer) Finish() (*Table, error) {
 	return writer.store.OpenTable(writer.number)
 }
 
-func (writer *Writer) writeEnd() {
-	for level := 0; level < max(writer.height, 1); level++ {
-		if writer.levels[level].count > 0 {
-			writer.finishBlock(level)
+// storeIndex stores the levels of the index, from the lowest to the root.
+func (writer *Writer) storeIndex() (end footer) {
+	writer.unindexed.key = writer.collector.lastKey
+	writer.index.addReference(writer.unindexed)
+	_, startOffset := writer.beginBlock()
+	var encoded []byte
+	for level := writer.index; ; {
+		var parents indexLevel
+		for _, packed := range level {
+			encoded = packed.appendTo(encoded[:0])
+			end.root = writer.storeEncodedBlock(encoded)
+			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root})
 		}
+		if end.height++; len(level) == 1 {
+			end.indexBytes = end.root.offset - startOffset
+			return end
+		}
+		level = parents
 	}
+}
+
+func (writer *Writer) writeEnd() {
+	writer.finishDataBlock()
+	writer.finishFilterBlock()
+	end := writer.storeIndex()
 	var samples []byte
 	for _, sample := range writer.collector.Samples {
 		samples = (&Entry{Key: sample.Key, Timestamp: sample.Timestamp}).AppendRecord(samples)
 	}
-	end := footer{root: writer.storeBlock(writer.levels[writer.height].records), samples: writer.storeBlock(samples), height: writer.height}
+	end.filters, end.samples = writer.storeBlock(writer.filterRecords), writer.storeBlock(samples)
 	writer.pending = end.appendTo(writer.pending, writer.number, writer.id, &writer.collector.Properties)
 	for len(writer.pending) > 0 {
 		writer.writePending()
@@ -220,10 +234,7 @@ func (writer *Writer) Abort() {
 		return
 	}
 	writer.recordError(writer.file.Close())
-	for level := range writer.levels {
-		writer.levels[level] = blockBuilder{records: writer.levels[level].records[:0]}
-	}
-	writer.hashes, writer.pending = writer.hashes[:0], writer.pending[:0]
+	writer.records, writer.hashes, writer.pending = writer.records[:0], writer.hashes[:0], writer.pending[:0]
 	writerBufferPool.Put(writer.writerBuffers)
 	writer.writerBuffers = nil
 }

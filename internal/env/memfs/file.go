@@ -81,6 +81,8 @@ type file struct {
 	name     string
 	epoch    int
 	isClosed bool
+	// deferredErrors holds, by offset, the errors of TryReadAt. The next read there reports them.
+	deferredErrors map[int64]error
 }
 
 func (handle *file) beginOperation(operation Operation) error {
@@ -94,6 +96,10 @@ func (handle *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	handle.system.mutex.Lock()
 	defer handle.system.mutex.Unlock()
 	if err := handle.beginOperation(OperationRead); err != nil {
+		return 0, err
+	}
+	if err := handle.deferredErrors[offset]; err != nil {
+		delete(handle.deferredErrors, offset)
 		return 0, err
 	}
 	if offset < 0 {
@@ -176,3 +182,24 @@ func (*file) StartWriteback() error { return nil }
 
 // StartReadahead does nothing.
 func (*file) StartReadahead(int64, int64) {}
+
+// DisableReadahead does nothing.
+func (*file) DisableReadahead() {}
+
+// TryReadAt fails for a fixed half of the ranges, so that tests cover both results.
+func (handle *file) TryReadAt(buffer []byte, offset int64) bool {
+	if (offset+int64(len(buffer)))%2 == 0 {
+		return false
+	}
+	_, err := handle.ReadAt(buffer, offset)
+	if err != nil {
+		handle.system.mutex.Lock()
+		defer handle.system.mutex.Unlock()
+		handle.deferredErrors = map[int64]error{offset: err}
+	}
+	return err == nil
+}
+
+func (handle *file) ReadOnceAt(buffer []byte, offset int64) (int, error) {
+	return handle.ReadAt(buffer, offset)
+}

@@ -1,0 +1,28 @@
+package osfs
+
+import "golang.org/x/sys/unix"
+
+// readFlagDontCache is RWF_DONTCACHE, which ext4 and XFS support from Linux 6.17.
+const readFlagDontCache = 0x80
+
+// TryReadAt implements env.File.
+func (handle file) TryReadAt(destination []byte, offset int64) bool {
+	if count, _ := unix.Preadv2(int(handle.Fd()), [][]byte{destination}, offset, unix.RWF_NOWAIT); count == len(destination) {
+		return true
+	}
+	handle.StartReadahead(offset, int64(len(destination))) // Only recent kernels have started the read themselves.
+	return false
+}
+
+// ReadOnceAt implements env.File.
+func (handle file) ReadOnceAt(destination []byte, offset int64) (int, error) {
+	if count, _ := unix.Preadv2(int(handle.Fd()), [][]byte{destination}, offset, readFlagDontCache); count == len(destination) {
+		return count, nil
+	}
+	return handle.ReadAt(destination, offset) // It also reports any error.
+}
+
+// DisableReadahead implements env.File.
+func (handle file) DisableReadahead() {
+	_ = unix.Fadvise(int(handle.Fd()), 0, 0, unix.FADV_RANDOM) // It is only advice.
+}

@@ -1,0 +1,153 @@
+package table
+
+const (
+	// maxWindowBytes bounds a read of several blocks.
+	maxWindowBytes = 256 << 10
+	// A scan first reads the blocks of a page of 50 messages, and then twice as many each time.
+	minWindowBlockCount, maxWindowBlockCount = 3, 256
+	// From this count on, it also has the disk read the following window.
+	readaheadBlockCount = 24
+)
+
+// SetReadMode applies mode to a cursor that was just opened, other than in ModeBulk.
+func (cursor *Cursor) SetReadMode(mode ReadMode) { cursor.readMode = max(cursor.readMode, mode) }
+
+// SeekTogether moves the cursors of a scan that were just opened down their tables, so that their CPU cache misses
+// and their disk reads overlap. It ignores closed cursors. Calling it is optional.
+func SeekTogether(cursors []Cursor) {
+	descendCachedBlocks(cursors)
+	for isWaiting := true; isWaiting; {
+		isWaiting = false
+		for index := range cursors {
+			cursor := &cursors[index]
+			for cursor.needsFileRead() {
+				if cursor.readMode == ReadCached || !cursor.tryEnterChild() {
+					isWaiting = true
+					break
+				}
+			}
+		}
+		for index := 0; isWaiting && index < len(cursors); index++ {
+			switch cursor := &cursors[index]; {
+			case !cursor.needsFileRead():
+			case cursor.readMode != ReadBlocking:
+				cursor.path, cursor.err = cursor.path[:0], ErrWouldBlock
+			default:
+				cursor.enterNextBlock()
+			}
+		}
+	}
+}
+
+// needsFileRead reports whether a scan has yet to reach its first data block.
+func (cursor *Cursor) needsFileRead() bool {
+	if len(cursor.path) == 0 || cursor.leaf.block != nil {
+		return false
+	}
+	parent := &cursor.path[len(cursor.path)-1]
+	return parent.low < parent.high && !cursor.isChildHidden(parent.block, parent.peekIndex(cursor.mode == ModeReverse))
+}
+
+// tryEnterChild enters the next child, or has the disk start to read it. The blocking read reports any error.
+func (cursor *Cursor) tryEnterChild() (isEntered bool) {
+	parent := &cursor.path[len(cursor.path)-1]
+	low, high := parent.low, parent.high
+	index := parent.takeIndex(cursor.mode == ModeReverse)
+	child, err := cursor.loadChild(parent, index, ReadNonBlocking)
+	if err != nil {
+		parent.low, parent.high = low, high
+		return false
+	}
+	cursor.descent = parent.makeDescent(child, index)
+	cursor.enterBlock()
+	return true
+}
+
+// loadChild returns the child that the last block of the path has just taken.
+func (cursor *Cursor) loadChild(parent *blockRange, index int, mode ReadMode) (*block, error) {
+	// Bulk reads go to the file, so that they find its corruption while the cache still hides it.
+	if child := parent.children[index].Load(); child != nil && cursor.mode != ModeBulk {
+		child.markReferenced()
+		return child, nil
+	}
+	if mode == ReadCached {
+		return nil, ErrWouldBlock
+	}
+	child, err := cursor.decodeChild(parent, index, mode)
+	if err != nil {
+		return nil, err
+	}
+	// In format version 1, a block that remains from the file's previous table has a valid checksum.
+	if cursor.table.ID == 0 && !parent.describesChild(index, child) {
+		offset := parent.getChildHandle(index).offset
+		return nil, makeCorruptionError(cursor.table.Number, "the block at offset %d does not match its index record", offset)
+	}
+	if cursor.filter != nil {
+		cursor.filter.ExcessWork += len(child.data) / BytesPerWork
+	}
+	if cursor.mode != ModeBulk {
+		cursor.table.store.cache.addBlock(&parent.children[index], child)
+	}
+	return child, nil
+}
+
+func (cursor *Cursor) decodeChild(parent *blockRange, index int, mode ReadMode) (*block, error) {
+	handle, table := parent.getChildHandle(index), cursor.table
+	if len(cursor.path) < table.height {
+		return cursor.indexReader.readBlock(table, handle, true, mode)
+	}
+	if !cursor.dataReader.containsBlock(handle) {
+		if err := cursor.fillDataWindow(parent, index, mode); err != nil {
+			return nil, err
+		}
+	}
+	if cursor.mode != ModeBulk {
+		return cursor.dataReader.readBlock(table, handle, false, mode)
+	}
+	if cursor.bulkHandle = handle; cursor.bulkBlock == nil {
+		cursor.bulkBlock = &block{}
+	}
+	return cursor.bulkBlock, cursor.dataReader.fillBlock(cursor.bulkBlock, table, handle, false, mode)
+}
+
+// fillDataWindow reads the data block at index, and some of the span's next ones, in one request.
+func (cursor *Cursor) fillDataWindow(parent *blockRange, index int, mode ReadMode) error {
+	blockCount := min(max(2*cursor.windowBlockCount, minWindowBlockCount), maxWindowBlockCount)
+	switch cursor.mode {
+	case ModeGet:
+		blockCount = 1
+	case ModeBulk:
+		blockCount = maxWindowBlockCount
+	}
+	window, nextIndex := cursor.selectWindow(parent, index, blockCount)
+	if cursor.mode == ModeBulk && parent.endIndex < 0 { // The span continues under the next index block.
+		window.length = max(window.length, min(maxWindowBytes, cursor.table.FileBytes-window.offset))
+	}
+	if err := cursor.dataReader.fillWindow(cursor.table, window, mode); err != nil {
+		return err
+	}
+	cursor.windowBlockCount = blockCount
+	if mode == ReadBlocking && blockCount >= readaheadBlockCount && parent.low <= nextIndex && nextIndex < parent.high {
+		window, _ = cursor.selectWindow(parent, nextIndex, 2*blockCount)
+		cursor.table.store.files.startReadahead(cursor.table.Number, window.offset, window.length)
+	}
+	return nil
+}
+
+// selectWindow returns the extent of at most blockCount children from index on, in the cursor's direction, and the child after them.
+func (cursor *Cursor) selectWindow(parent *blockRange, index, blockCount int) (window blockHandle, nextIndex int) {
+	step := 1
+	if cursor.mode == ModeReverse {
+		step = -1
+	}
+	window = parent.getChildHandle(index)
+	for index += step; blockCount > 1 && parent.low <= index && index < parent.high; index, blockCount = index+step, blockCount-1 {
+		added := parent.getChildHandle(index)
+		start, end := min(window.offset, added.offset), max(window.getEnd(), added.getEnd())
+		if end-start > maxWindowBytes {
+			break
+		}
+		window = blockHandle{start, end - start}
+	}
+	return window, index
+}

@@ -1,0 +1,143 @@
+package table
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+)
+
+// The index blocks of a table are packed and adjacent, so that they stay in memory in that form, at about 16 bytes
+// per data block. The block cache holds those that are in use unpacked. See journal/table-index.md.
+const (
+	// An index block ends at indexBlockBytes of unpacked records, if it has minIndexRecordCount.
+	indexBlockBytes     = 4 << 10
+	minIndexRecordCount = 16
+	maxIndexBlockBytes  = minIndexRecordCount * (recordHeaderBytes + MaxKeyBytes + blockHandleBytes)
+	// indexChunkBytes is the unit in which the packed index is read and cached.
+	indexChunkBytes = 32 << 10
+)
+
+var errInvalidPackedIndex = errors.New("invalid packed index record")
+
+// childReference is an index record.
+type childReference struct {
+	// key is at or above the child's last key. It is below the next child's first key, unless both are equal.
+	key          []byte
+	maxTimestamp hlc.Timestamp
+	handle       blockHandle
+}
+
+// shortenSeparator returns a short key in [lastKey, nextKey), or lastKey if both are equal. It overwrites lastKey.
+func shortenSeparator(lastKey, nextKey []byte) []byte {
+	sharedLength := GetCommonPrefixLength(lastKey, nextKey)
+	for index := sharedLength; index < len(lastKey)-1; index++ {
+		reachesNextKey := index == sharedLength && len(nextKey) == index+1 && lastKey[index]+1 == nextKey[index]
+		if lastKey[index] != 0xff && !reachesNextKey {
+			lastKey[index]++
+			return lastKey[:index+1]
+		}
+	}
+	return lastKey
+}
+
+// packedBlock is an index block that is not stored yet.
+type packedBlock struct {
+	records                    []byte
+	recordCount, unpackedBytes int
+	last                       childReference
+	maxTimestamp               hlc.Timestamp
+}
+
+// indexLevel builds the index blocks of one level.
+type indexLevel []packedBlock
+
+func (level *indexLevel) addReference(added childReference) {
+	if count := len(*level); count == 0 || (*level)[count-1].isFull() {
+		*level = append(*level, packedBlock{})
+	}
+	packed := &(*level)[len(*level)-1]
+	last := &packed.last
+	sharedLength := GetCommonPrefixLength(last.key, added.key)
+	for _, field := range [...]int64{
+		int64(sharedLength), int64(len(added.key) - sharedLength), int64(added.maxTimestamp - last.maxTimestamp),
+		added.handle.offset - last.handle.getEnd(), added.handle.length,
+	} {
+		packed.records = binary.AppendVarint(packed.records, field)
+	}
+	packed.records = append(packed.records, added.key[sharedLength:]...)
+	packed.recordCount++
+	packed.unpackedBytes += recordHeaderBytes + len(added.key) + blockHandleBytes
+	packed.maxTimestamp = max(packed.maxTimestamp, added.maxTimestamp)
+	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle}
+}
+
+func (packed *packedBlock) isFull() bool {
+	return packed.recordCount >= minIndexRecordCount && packed.unpackedBytes >= indexBlockBytes
+}
+
+// appendTo appends the block's payload and encoding.
+func (packed *packedBlock) appendTo(destination []byte) []byte {
+	return append(append(binary.AppendVarint(destination, int64(packed.unpackedBytes)), packed.records...), encodingPackedIndex)
+}
+
+// unpackIndex returns the records of a packed index block, in destination if they fit.
+func unpackIndex(destination, payload []byte) ([]byte, error) {
+	unpackedBytes, length := binary.Varint(payload)
+	if length <= 0 || uint64(unpackedBytes) > maxIndexBlockBytes {
+		return nil, errInvalidPackedIndex
+	}
+	destination = slices.Grow(destination[:0], int(unpackedBytes))
+	var last childReference
+	for payload = payload[length:]; len(payload) > 0; {
+		var fields [5]int64
+		for index := range fields {
+			if fields[index], length = binary.Varint(payload); length <= 0 {
+				return nil, errInvalidPackedIndex
+			}
+			payload = payload[length:]
+		}
+		sharedLength, suffixLength := uint64(fields[0]), uint64(fields[1])
+		if sharedLength > uint64(len(last.key)) || suffixLength > min(uint64(len(payload)), MaxKeyBytes-sharedLength) ||
+			len(destination) >= int(unpackedBytes) {
+			return nil, errInvalidPackedIndex
+		}
+		last.maxTimestamp += hlc.Timestamp(fields[2])
+		last.handle = blockHandle{last.handle.getEnd() + fields[3], fields[4]}
+		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, blockHandleBytes)
+		keyOffset := len(destination)
+		destination = append(append(destination, last.key[:sharedLength]...), payload[:suffixLength]...)
+		last.key, payload = destination[keyOffset:], payload[suffixLength:]
+		destination = last.handle.appendTo(destination)
+	}
+	return destination, nil
+}
+
+// indexSection is the part of a file that holds the index blocks below the root. It is empty in format version 1.
+type indexSection struct {
+	blockHandle
+	// chunks are in the metadata cache. Their data is a copy of the file, and is verified when a block is unpacked.
+	chunks []atomic.Pointer[block]
+}
+
+// copyIndexBlock fills destination from offset, which is within the index section.
+func (table *Table) copyIndexBlock(destination []byte, offset int64, mode ReadMode) error {
+	section := &table.index
+	for position := offset - section.offset; len(destination) > 0; {
+		slot, start := &section.chunks[position/indexChunkBytes], position-position%indexChunkBytes
+		chunk := slot.Load()
+		if chunk == nil {
+			chunk = &block{data: make([]byte, min(indexChunkBytes, section.length-start))}
+			if err := table.store.files.readAt(table.Number, chunk.data, section.offset+start, mode); err != nil {
+				return err
+			}
+			table.store.addMetadata(slot, chunk)
+		}
+		chunk.markReferenced()
+		count := copy(destination, chunk.data[position-start:])
+		destination, position = destination[count:], position+int64(count)
+	}
+	return nil
+}
