@@ -11,7 +11,7 @@ const (
 	// maxSteppedVersionCount is how many versions of one key a scan reads before it seeks past them.
 	maxSteppedVersionCount = 64
 	// workPerRow is the work that a row accounts for, without its value.
-	workPerRow = 3
+	workPerRow = 2
 )
 
 // RowVisitor receives a row of a scan, and returns false to end the scan. The key and value are valid only during the call.

@@ -323,6 +323,8 @@ func BenchmarkMessaging(b *testing.B) {
 	b.ReportMetric(float64(stats.CopiedBlockCount-startStats.CopiedBlockCount)/float64(stats.CompactedBytes-startStats.CompactedBytes)*(1<<20), "copied-blocks/MiB")
 	b.ReportMetric(float64(stats.TableCount)/shardCount, "tables/shard")
 	b.ReportMetric(float64(stats.CacheMissCount-startStats.CacheMissCount)/float64(counters.scanCount), "block-reads/scan")
+	b.ReportMetric(float64(stats.SummaryCount-startStats.SummaryCount)/float64(counters.scanCount), "summaries/scan")
+	b.ReportMetric(float64(stats.ScanCacheBytes>>10), "scan-cache-KiB")
 	finalBytes, retainedBytes := node.measureRetainedBytes()
 	b.ReportMetric(float64(max(finalBytes, counters.maxTableBytes))/float64(retainedBytes), "peak-space-amplification")
 	b.ReportMetric(float64(retainedBytes>>20), "retained-MiB")

@@ -67,7 +67,7 @@ func (cursor *Cursor) updateLeafVector() {
 	}
 }
 
-// countOmittedRecord counts the work of a record that the cursor has decoded and does not yield.
+// countOmittedRecord counts the work of a data or index record that the cursor has examined and omits.
 func (cursor *Cursor) countOmittedRecord() {
 	if cursor.omittedCount++; cursor.omittedCount%recordsPerWork == 0 && cursor.filter != nil {
 		cursor.filter.ExcessWork++
@@ -166,6 +166,9 @@ func (cursor *Cursor) leaveOmittedLeaf() *Entry {
 	interval, isEmpty := cursor.filter.FindEmptyInterval(cursor.leaf.block, cursor.hiddenFrom)
 	if cursor.isLeafOmitted, cursor.followsEmptyLeaf = false, isEmpty; isEmpty {
 		cursor.recordInterval(interval)
+	}
+	if cursor.hiddenFrom == nil {
+		cursor.filter.ExcessWork += LeafWork
 	}
 	isReverse := cursor.mode == ModeReverse
 	cursor.entry = MakePlaceholder(cursor.leaf.getKey(cursor.leaf.getTakenIndex(isReverse)), isReverse)
