@@ -17,8 +17,9 @@ import (
 
 func init() {
 	registerScenario(Scenario{
-		Name: "overlap", Summary: "100,000 overlapping tombstones slow reads by at most 50%, and a purged channel's first page is fast",
-		Run: runOverlap, HasShortForm: true,
+		Name:    "overlap",
+		Summary: "100,000 overlapping tombstones barely slow reads, however many rows they hide, and a purged channel's first page is fast",
+		Run:     runOverlap, HasShortForm: true,
 	})
 }
 
@@ -31,6 +32,8 @@ const (
 // overlapShard is one shard with the same rows as the others, under tombstones of one shape.
 type overlapShard struct {
 	name string
+	// If newRowPeriod is set, only every such row is not old, so that reads skip most rows.
+	newRowPeriod int
 	// tombstones are intervals of row indexes, and commits their commit timestamps.
 	tombstones [][2]int
 	commits    []client.Timestamp
@@ -43,7 +46,14 @@ func (shard *overlapShard) getKey(index int) []byte {
 	return fmt.Appendf(nil, "%.4s/%08d", shard.name, index)
 }
 
-// overlap compares reads of four shards on one leader, of which the first has no tombstones.
+func (shard *overlapShard) isOldRow(index int) bool {
+	if shard.newRowPeriod > 0 {
+		return index%shard.newRowPeriod != 0
+	}
+	return index%oldRowPeriod == 0
+}
+
+// overlap compares reads of six shards on one leader, of which the first has no tombstones.
 type overlap struct {
 	*Harness
 	rowCount int
@@ -55,13 +65,19 @@ type overlap struct {
 func runOverlap(harness *Harness) {
 	tombstoneCount := selectSize(harness, 100_000, 500)
 	run := &overlap{Harness: harness, rowCount: 2 * tombstoneCount}
-	run.shards = []*overlapShard{{name: "plain"}, {name: "nested"}, {name: "staircase"}, {name: "random"}}
-	for index := range tombstoneCount {
+	run.shards = []*overlapShard{
+		{name: "plain"}, {name: "nested"}, {name: "staircase"}, {name: "random"},
+		// In lsm's BenchmarkArrangementSearch, these have the slowest reads from random keys, and the most work for a first read.
+		{name: "interleaved", newRowPeriod: 15}, {name: "sparse", newRowPeriod: 2000},
+	}
+	for index, position := range harness.Random.Perm(tombstoneCount) {
+		short := [2]int{2 * position, min(2*position+3, run.rowCount)}
 		start := harness.Random.IntN(run.rowCount)
 		for shape, interval := range [][2]int{
 			{tombstoneCount - index - 1, tombstoneCount + index + 1},
 			{index, index + tombstoneCount},
 			{start, start + 1 + harness.Random.IntN(run.rowCount-start)},
+			short, short,
 		} {
 			run.shards[shape+1].tombstones = append(run.shards[shape+1].tombstones, interval)
 		}
@@ -92,10 +108,15 @@ func (run *overlap) putRows(isOld bool) {
 	const batchRowCount = 500
 	run.runConcurrently("write rows", run.rowCount/batchRowCount*len(run.shards), 16, func(job int) error {
 		var batch client.Batch
+		isEmpty := true
 		for index := job / len(run.shards) * batchRowCount; index < (job/len(run.shards)+1)*batchRowCount; index++ {
-			if (index%oldRowPeriod == 0) == isOld {
+			if run.shards[job%len(run.shards)].isOldRow(index) == isOld {
 				batch.Put(run.shards[job%len(run.shards)].getKey(index), run.getValue(index))
+				isEmpty = false
 			}
+		}
+		if isEmpty {
+			return nil
 		}
 		_, err := run.Client.Write(run.Context, &batch)
 		return err
@@ -135,7 +156,7 @@ func (run *overlap) sendTombstones(count int) (historicalTimestamp client.Timest
 			}
 			for index := range isHidden {
 				depth += depthChanges[index]
-				isHidden[index] = depth > 0 && index%oldRowPeriod == 0
+				isHidden[index] = depth > 0 && shard.isOldRow(index)
 			}
 			shard.isHidden[timestamp] = isHidden
 		}
@@ -191,7 +212,7 @@ func (run *overlap) timeRead(shard *overlapShard, options client.ScanOptions, in
 	elapsed := time.Since(startTime)
 
 	var expected []int
-	for next := index; len(expected) < options.Limit || next == index; next += step {
+	for next := index; len(expected) < options.Limit && 0 <= next && next < run.rowCount || next == index; next += step {
 		if !shard.isHidden[options.Timestamp][next] {
 			expected = append(expected, next)
 		}
@@ -206,7 +227,8 @@ func (run *overlap) timeRead(shard *overlapShard, options client.ScanOptions, in
 
 // measureReads alternates between the shards on every read, so that noise affects all alike.
 func (run *overlap) measureReads(historicalTimestamp client.Timestamp) {
-	const maxRatio = 1.5
+	// The shards from firstShortIndex on have short tombstones that hide most rows.
+	const maxRatio, maxShortRatio, firstShortIndex = 1.5, 10, 4
 	run.PrintProgress("timing reads")
 	ctx, cancel := context.WithCancel(run.Context)
 	defer cancel()
@@ -219,7 +241,11 @@ func (run *overlap) measureReads(historicalTimestamp client.Timestamp) {
 			readKind{prefix + "_forward", client.ScanOptions{Timestamp: timestamp, Limit: overlapPageRows}},
 			readKind{prefix + "_reverse", client.ScanOptions{Timestamp: timestamp, Limit: overlapPageRows, Reverse: true}})
 	}
-	for _, kind := range kinds {
+	kinds = append(kinds, readKind{"new_leader_forward", client.ScanOptions{Limit: overlapPageRows}})
+	for position, kind := range kinds {
+		if position == len(kinds)-1 { // A new leader has no deletion vectors or summaries.
+			run.transferLeaders(func(*pb.ShardDescriptor) *local.Node { return run.Cluster.Nodes[1] })
+		}
 		durations := make([][]time.Duration, len(run.shards))
 		for range selectSize(run.Harness, 2000, 20) {
 			index := 2*overlapPageRows + run.Random.IntN(run.rowCount-4*overlapPageRows)
@@ -233,8 +259,11 @@ func (run *overlap) measureReads(historicalTimestamp client.Timestamp) {
 				times = append(times, convertToMilliseconds(getPercentile(samples, float64(percentile)/100)))
 			}
 			run.RecordMetric(fmt.Sprintf("%s_p%d_plain_ms", kind.name, percentile), times[0])
-			run.ExpectTimedAtMost(fmt.Sprintf("%s_p%d_worst_ratio", kind.name, percentile), slices.Max(times[1:])/times[0], maxRatio)
+			prefix := fmt.Sprintf("%s_p%d", kind.name, percentile)
+			run.ExpectTimedAtMost(prefix+"_worst_ratio", slices.Max(times[1:firstShortIndex])/times[0], maxRatio)
+			run.ExpectTimedAtMost(prefix+"_short_ratio", slices.Max(times[firstShortIndex:])/times[0], maxShortRatio)
 		}
+		run.RecordMetric(kind.name+"_short_max_ms", convertToMilliseconds(slices.Max(slices.Concat(durations[firstShortIndex:]...))))
 	}
 	cancel()
 	run.RequireNoError(writers.Wait(), "add tombstones")
