@@ -179,6 +179,7 @@ func (replica *Replica) finishApply(job *applyJob) {
 		replica.apply.isRunning = true
 		host.Loop.Schedule(checkpointRetryDelay, func() {
 			if replica.apply.isRunning = false; !replica.isClosed {
+				replica.startCheckpoint() // Applies may be paused until it frees the write buffer.
 				replica.requestApply()
 			}
 		})

@@ -30,10 +30,11 @@ func (replica *Replica) observeLeaderCommit(index uint64) {
 	}
 }
 
-// refusesEntries holds while a lagging replica has a full log. Entries that wait to be applied
-// cannot be truncated.
+// refusesEntries holds while a replica that cannot keep up has a full log. Entries that wait to be applied cannot
+// be truncated. A catch-up arrives faster than its lag can be measured, so more than one job's entries count too.
 func (replica *Replica) refusesEntries() bool {
-	return replica.isLagging() && replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
+	return (replica.isLagging() || replica.apply.newBytes >= maxApplyingBytes) &&
+		replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 
 func (replica *Replica) measureLag(now time.Duration) {
