@@ -41,7 +41,7 @@ func (tree *loadedTree) putRow(key, value []byte) {
 	tree.clock++
 	if tree.Put(key, value, tree.clock, tombstone.RequestID{}); tree.engine.GetBufferBytes() > tree.bufferBytes {
 		tree.publishCheckpoint(0)
-		if compaction := tree.PlanCompaction(PlanOptions{FanIn: tree.fanIn}); compaction != nil {
+		if compaction := tree.PlanCompaction(PlanOptions{FanIn: tree.fanIn, MaxRunCount: *benchmarkMaxRunCount}); compaction != nil {
 			require.NoError(tree.t, compaction.Run())
 		}
 	}

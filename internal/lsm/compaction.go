@@ -42,6 +42,8 @@ type PlanOptions struct {
 	// FanIn is the number of tables of one size that are merged into one, or zero for the default.
 	// A higher one writes less, and makes cold reads slower. Only benchmarks set it: see journal/cold-reads.md.
 	FanIn int
+	// MaxRunCount replaces defaultMaxRunCount unless it is zero. Only benchmarks set it.
+	MaxRunCount int
 }
 
 // Compaction is a plan to merge some of a tree's tables. It pins nothing, and may be discarded.
@@ -56,6 +58,9 @@ type Compaction struct {
 	tree       *Tree
 	splitCount int64
 	inputs     []liveTable
+	// An erasure selects its inputs again when it runs. cleanTables then are the other tables that reach the GC threshold.
+	isErasure   bool
+	cleanTables []liveTable
 }
 
 // PlanCompaction returns nil if no compaction is needed or one is running. It does no I/O.
@@ -76,10 +81,15 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		return nil
 	}
 	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
+	compaction.isErasure = priority != fullDiskPriority && view.needsErasure(options)
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
 	}
 	return compaction
+}
+
+func (current *version) needsErasure(options PlanOptions) bool {
+	return current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold)
 }
 
 func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, priority float64) {
@@ -93,7 +103,7 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 			garbageBytes += live.garbageBytes
 		}
 	}
-	if current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold) {
+	if current.needsErasure(options) {
 		return oldTables, erasurePriority
 	}
 	// A tree whose threshold has stopped must not keep the rows of others in a table that a split has shared.
@@ -116,6 +126,9 @@ func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, p
 			inputs = current.tables[index:]
 		}
 		newerBytes += live.spanBytes
+	}
+	if inputs == nil {
+		inputs = current.selectExcessRuns(options)
 	}
 	return limitMergeInputs(inputs, fanIn), float64(len(current.tables))
 }
@@ -175,6 +188,13 @@ func (compaction *Compaction) mergeTables() error {
 	}
 	base := view.version // Keeping the view would keep its write buffers.
 	defer base.releaseVersion()
+	if compaction.isErasure {
+		search := garbageSearch{base: base, isCancelled: compaction.isCancelled, pace: engine.options.PaceCompaction}
+		var err error
+		if compaction.inputs, compaction.cleanTables, err = search.findGarbage(); err != nil {
+			return err
+		}
+	}
 	builder := &tableBuilder{
 		engine: engine, span: base.span, gcThreshold: base.gcThreshold, erasedThrough: base.getErasedThrough(),
 		pace: engine.options.PaceCompaction,
@@ -183,6 +203,9 @@ func (compaction *Compaction) mergeTables() error {
 	input := mergeInput{tombstones: base.published, span: base.span, timestamp: base.gcThreshold}
 	var others []liveTable
 	for _, live := range base.tables {
+		if containsFile(compaction.cleanTables, live.file) {
+			continue // No version in it depends on one that the merge may drop.
+		}
 		if !containsFile(compaction.inputs, live.file) {
 			others = append(others, live)
 		} else if !live.isWhollyHidden(base.span, base.published, base.gcThreshold) {
@@ -191,7 +214,7 @@ func (compaction *Compaction) mergeTables() error {
 			builder.isLongLived = builder.isLongLived || live.file.MaxTimestamp >= getMinTimestamp(compaction.inputs).Add(longLivedDuration)
 		}
 	}
-	if len(others)+len(compaction.inputs) != len(base.tables) {
+	if len(others)+len(compaction.inputs)+len(compaction.cleanTables) != len(base.tables) {
 		return nil
 	}
 	outputs, err := builder.buildTable(openGarbageFilter(input, others), compaction.isCancelled)
@@ -205,7 +228,7 @@ func (compaction *Compaction) mergeTables() error {
 }
 
 // commitTables puts outputs at the position of the first input. threshold and others are the GC
-// threshold and the remaining tables of the version that was merged.
+// threshold and the remaining tables of the version that was merged, without cleanTables.
 func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Timestamp, others []liveTable) error {
 	tree := compaction.tree
 	tree.commitMutex.Lock()
@@ -222,9 +245,15 @@ func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Ti
 	for _, live := range view.tables {
 		if containsFile(compaction.inputs, live.file) {
 			tables, outputs = append(tables, outputs...), nil
-		} else {
-			tables = append(tables, live)
+			continue
 		}
+		if containsFile(compaction.cleanTables, live.file) {
+			live.gcThreshold = max(live.gcThreshold, threshold)
+		}
+		for _, output := range outputs {
+			live.newerRewrittenBytes += output.file.FileBytes
+		}
+		tables = append(tables, live)
 	}
 	change := &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_COMPACT, Checkpoint: &manifestpb.Checkpoint{ShardId: view.record.ShardId}}
 	shadowedFrom := lowerShadowedFrom(view.record, threshold, getMinTimestamp(compaction.inputs), others)
@@ -234,7 +263,9 @@ func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Ti
 			shadowedFrom = 0
 		}
 	}
-	change.Checkpoint.ShadowedFrom = shadowedFrom
+	if change.Checkpoint.ShadowedFrom = shadowedFrom; compaction.isErasure {
+		change.Checkpoint.ErasedThrough = uint64(threshold)
+	}
 	staged := tree.engine.stageVersion(view.record, change, tables, view.published)
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 var (
 	benchmarkChannelCount = flag.Int("channels", 5000, "channels of BenchmarkFullShard")
 	benchmarkValueBytes   = flag.Int("value-bytes", 200, "value size of BenchmarkFullShard")
+	benchmarkMaxRunCount  = flag.Int("max-runs", 0, "replaces the run limit in benchmarks")
 	benchmarkShardMiB     = flag.Int64("shard-mib", 1024, "final size of BenchmarkFullShard")
 )
 
@@ -119,15 +120,14 @@ func (shard *fullShard) readRow() {
 }
 
 // countRequests returns the mean disk requests of read with an empty page cache.
-func (shard *fullShard) countRequests(read func()) float64 {
-	const readCount = 200
+func (shard *fullShard) countRequests(readCount int, read func()) float64 {
 	shard.disk.requestCount = 0
 	for range readCount {
 		shard.disk.cachedPages = map[filePage]bool{}
 		read()
 	}
 	shard.disk.cachedPages = nil
-	return float64(shard.disk.requestCount) / readCount
+	return float64(shard.disk.requestCount) / float64(readCount)
 }
 
 func (shard *fullShard) reportErasure(b *testing.B, name string) {
@@ -154,14 +154,14 @@ func BenchmarkFullShard(b *testing.B) {
 		for round := range int64(roundCount) {
 			for shard.GetStats().TableBytes < finalBytes/32*(20+round) {
 				shard.putRows(100)
-				shard.readNewestPage()
+				shard.countRequests(1, shard.readNewestPage)
 			}
 			totals["runs"] += float64(shard.GetStats().TableCount)
 			for index, read := range []func(){shard.readNewestPage, shard.readOlderPage, shard.readRow} {
 				name, startCPU := []string{"newest-page", "older-page", "get"}[index], getProcessCPU()
 				measureMeanNanoseconds(timedReadCount, read)
 				totals["cpu-µs/"+name] += float64(getProcessCPU()-startCPU) / timedReadCount / 1e3
-				totals["requests/"+name] += shard.countRequests(read)
+				totals["requests/"+name] += shard.countRequests(200, read)
 			}
 		}
 		for unit, total := range totals {
@@ -169,6 +169,13 @@ func BenchmarkFullShard(b *testing.B) {
 		}
 		stats := shard.engine.GetStats()
 		b.ReportMetric(1+float64(stats.CompactedBytes)/float64(stats.FlushedBytes), "write-amplification")
+
+		b.ReportMetric(float64(stats.MetadataBytes<<10)/float64(stats.TableBytes), "metadata-MiB/GiB")
+		for _, live := range shard.peekView().tables {
+			live.file.ReleaseResources()
+		}
+		measureMeanNanoseconds(timedReadCount, shard.readOlderPage)
+		b.ReportMetric(float64(shard.engine.GetStats().MetadataBytes<<10)/float64(stats.TableBytes), "index-MiB/GiB")
 
 		shard.reportErasure(b, "first")
 		shard.putRows(1000)

@@ -1,8 +1,6 @@
 package lsm
 
 import (
-	"slices"
-
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -67,9 +65,7 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 	if bestFraction == 0 {
 		return nil, 0
 	}
-	oldTables := slices.DeleteFunc(slices.Clone(current.tables), func(live liveTable) bool {
-		return live.file.MinTimestamp > current.gcThreshold
-	})
+	oldTables := current.listOldTables()
 	deletes := deleteRatio{through: current.gcThreshold}
 	var totalLiveBytes int64
 	for index, live := range oldTables {

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -29,11 +30,13 @@ type version struct {
 // liveTable is a version's reference to a table, which may extend beyond the version's span.
 type liveTable struct {
 	file *tableFile
-	// gcThreshold is the threshold that the table was written with.
+	// gcThreshold is the threshold that the table was written with, or at which a garbageSearch has kept it.
 	gcThreshold hlc.Timestamp
 	// spanBytes estimates the file bytes within the version's span, and garbageBytes those that are
 	// outside it or hidden at the version's threshold.
 	spanBytes, garbageBytes int64
+	// newerRewrittenBytes is the output of the compactions of later tables, since this one was written or opened.
+	newerRewrittenBytes int64
 }
 
 func (current *version) acquireVersion() { current.referenceCount.Add(1) }
@@ -48,6 +51,11 @@ func (current *version) releaseVersion() {
 
 func (current *version) getErasedThrough() hlc.Timestamp {
 	return hlc.Timestamp(current.record.ErasedThrough)
+}
+
+// listOldTables returns the tables that hold a version at or below the GC threshold.
+func (current *version) listOldTables() []liveTable {
+	return slices.DeleteFunc(slices.Clone(current.tables), func(live liveTable) bool { return live.file.MinTimestamp > current.gcThreshold })
 }
 
 // makeVersion returns a version with one reference. It copies tables, whose files the caller has pinned.
@@ -116,7 +124,7 @@ func (engine *Engine) stageVersion(previous *manifestpb.Checkpoint, change *mani
 		erasedThrough = min(erasedThrough, hlc.Timestamp(update.ShadowedFrom-1))
 	}
 	// What was erased stays erased, because later writes are above the threshold.
-	update.ErasedThrough = max(previous.GetErasedThrough(), uint64(erasedThrough))
+	update.ErasedThrough = max(previous.GetErasedThrough(), update.ErasedThrough, uint64(erasedThrough))
 	return stagedVersion{change, engine.makeVersion(manifest.MergeChange(previous, change), tables, tombstones)}
 }
 

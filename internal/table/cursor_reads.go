@@ -55,7 +55,9 @@ func (cursor *Cursor) tryEnterChild() (isEntered bool) {
 	index := parent.takeIndex(cursor.mode == ModeReverse)
 	child, err := cursor.loadChild(parent, index, ReadNonBlocking)
 	if err != nil {
-		parent.low, parent.high = low, high
+		if parent.low, parent.high = low, high; len(cursor.path) == cursor.table.height {
+			cursor.table.diskWaitCount.Add(1)
+		}
 		return false
 	}
 	cursor.descent = parent.makeDescent(child, index)

@@ -85,7 +85,7 @@ func (table *Table) LoadFilter(key []byte, mode ReadMode) error {
 	return err
 }
 
-// FilterReader consults the filters of a table that has filter blocks, without the caches. For ascending keys it reads each once.
+// FilterReader consults a table's filter blocks without the caches. For ascending keys it reads each once.
 type FilterReader struct {
 	Table  *Table
 	reader blockReader
@@ -96,8 +96,8 @@ type FilterReader struct {
 // MayContainKey is false only if the table has no version of key.
 func (filters *FilterReader) MayContainKey(key []byte) (bool, error) {
 	table := filters.Table
-	if !table.Span.ContainsKey(key) {
-		return false, nil
+	if isInSpan := table.Span.ContainsKey(key); !isInSpan || !table.HasFilterBlocks() {
+		return isInSpan, nil
 	}
 	if err := filters.readFilter(table.findFilter(key)); err != nil {
 		return false, err
