@@ -13,6 +13,7 @@ import (
 type Checkpoint struct {
 	tree        *Tree
 	metadata    []byte
+	segments    []*MetadataSegment
 	gcThreshold hlc.Timestamp
 	// buffers and added hold what the published checkpoint lacks.
 	buffers     []*writeBuffer
@@ -25,7 +26,7 @@ type Checkpoint struct {
 // may be in flight; one whose Publish failed may be abandoned. highestTimestamp is the highest that
 // the writer has applied: a threshold above it is lowered, because later writes may be below that.
 func (tree *Tree) BeginCheckpoint(metadata []byte, gcThreshold, highestTimestamp hlc.Timestamp) *Checkpoint {
-	checkpoint := &Checkpoint{tree: tree, metadata: metadata}
+	checkpoint := &Checkpoint{tree: tree, metadata: metadata, segments: tree.metadataSegments}
 	tree.isFlushUrgent.Store(false)
 	tree.tombstoneMutex.Lock()
 	defer tree.tombstoneMutex.Unlock()
@@ -98,6 +99,7 @@ func (checkpoint *Checkpoint) makeChange(kind manifestpb.ChangeKind, base *versi
 		minTimestamp = min(minTimestamp, buffer.minTimestamp)
 	}
 	change := spec.makeChange(kind, checkpoint.gcThreshold)
+	change.Checkpoint.MetadataSegments = checkpoint.segments
 	change.Checkpoint.ShadowedFrom = lowerShadowedFrom(base.record, checkpoint.gcThreshold, minTimestamp, base.tables)
 	return change
 }

@@ -75,6 +75,7 @@ func getFrameAt(data []byte, position framePosition) ([]byte, bool) {
 func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
 	var position framePosition
+	var segments segmentList
 	for hasHeaderAt(data, int(position.offset)) {
 		version := binary.LittleEndian.Uint32(data[position.offset+4:])
 		if version == 1 {
@@ -86,7 +87,7 @@ func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, err
 		if !isIntact {
 			break
 		}
-		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals); err != nil {
+		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &segments); err != nil {
 			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
 			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", position.offset, err)
 		}
@@ -134,12 +135,15 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 	return checkpoints
 }
 
-func (set checkpointSet) applyPayload(payload []byte, removals removalSet) error {
+func (set checkpointSet) applyPayload(payload []byte, removals removalSet, segments *segmentList) error {
 	var edit manifestpb.Edit
 	if err := edit.UnmarshalVT(payload); err != nil {
 		return err
 	}
 	for _, change := range edit.Changes {
+		if err := segments.resolveReferences(change.GetCheckpoint()); err != nil {
+			return err
+		}
 		if err := set.applyChange(change); err != nil {
 			return err
 		}
@@ -177,7 +181,7 @@ func MergeChange(previous *manifestpb.Checkpoint, change *manifestpb.Change) *ma
 	}
 	return &manifestpb.Checkpoint{
 		ShardId: base.ShardId, ReplicaId: base.ReplicaId, Start: base.Start, End: base.End,
-		Metadata: base.Metadata, GcThreshold: base.GcThreshold,
+		Metadata: base.Metadata, MetadataSegments: base.MetadataSegments, GcThreshold: base.GcThreshold,
 		Tables: update.Tables, ErasedThrough: update.ErasedThrough, ShadowedFrom: update.ShadowedFrom,
 		TombstonesDroppedThrough: update.TombstonesDroppedThrough,
 		TombstoneBatches: slices.DeleteFunc(slices.Concat(batches, update.TombstoneBatches), func(batch *manifestpb.TombstoneBatch) bool {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"sync"
 
@@ -21,8 +22,8 @@ const (
 	FileName          = "MANIFEST"
 	temporaryFileName = "MANIFEST.tmp"
 
-	// The file is rewritten once it exceeds both minRewriteBytes and rewriteRatio times its
-	// size after the last rewrite.
+	// The file is rewritten once it exceeds minRewriteBytes, and rewriteRatio times both its
+	// size after the last rewrite and its live metadata segments.
 	minRewriteBytes = 4 << 20
 	rewriteRatio    = 4
 )
@@ -42,6 +43,7 @@ type Manifest struct {
 	file         env.File
 	end          framePosition
 	rewriteBytes int64
+	segments     segmentNumbers
 	failure      error
 
 	// stateMutex guards the fields below. Changing any but waiting needs fileMutex too.
@@ -132,12 +134,13 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 	if manifest.failure != nil {
 		return manifest.failure
 	}
-	if manifest.end.offset > manifest.rewriteBytes {
+	if size := manifest.end.offset; size > manifest.rewriteBytes && size > rewriteRatio*manifest.checkpoints.sumSegmentBytes() {
 		// On a full disk, appending may still succeed and free space.
 		if err := manifest.rewriteFile(); errors.Is(err, ErrFailed) {
 			return err
 		}
 	}
+	changes, addedSegments := manifest.segments.encodeReferences(changes)
 	frame, err := encodeFrame(changes, manifest.end)
 	if err != nil {
 		return err
@@ -152,6 +155,7 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 		return manifest.recordFailure(err)
 	}
 	manifest.end = manifest.end.skipFrame(frame)
+	maps.Copy(manifest.segments, addedSegments)
 	// An empty frame, which the next commit overwrites, proves that this one was synced. Without it,
 	// later damage would pass for a torn write, and silently undo the commit. Only a power failure can
 	// lose it, and after that the node's replicas are unverified anyway.
@@ -209,6 +213,7 @@ func (manifest *Manifest) rewriteFile() error {
 	for _, checkpoint := range manifest.checkpoints.listCheckpoints() {
 		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
 	}
+	changes, segments := segmentNumbers{}.encodeReferences(changes)
 	frame, err := encodeFrame(changes, framePosition{})
 	if err != nil {
 		return err
@@ -229,7 +234,7 @@ func (manifest *Manifest) rewriteFile() error {
 	if manifest.file != nil {
 		_ = manifest.file.Close() // Every write to it was synced.
 	}
-	manifest.file, manifest.end = file, framePosition{}.skipFrame(frame)
+	manifest.file, manifest.end, manifest.segments = file, framePosition{}.skipFrame(frame), segments
 	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.end.offset)
 	if err = manifest.fs.Rename(temporaryPath, filepath.Join(manifest.directory, FileName)); err == nil {
 		err = manifest.fs.SyncDirectory(manifest.directory)

@@ -92,7 +92,7 @@ func (node *testNode) installSnapshot(source *testNode, shardID uint64) {
 	reader := tree.OpenSnapshot()
 	defer reader.Close()
 	writer := node.engine.NewSnapshotWriter(lsm.TreeSpec{
-		ShardID: identity.ShardID(shardID), ReplicaID: tree.GetReplicaID(), Span: reader.GetSpan(), Metadata: reader.GetMetadata(),
+		ShardID: identity.ShardID(shardID), ReplicaID: tree.GetReplicaID(), Span: reader.GetSpan(), Metadata: reader.JoinMetadata(),
 	})
 	for isLast := false; !isLast; {
 		var chunk []byte
@@ -103,7 +103,7 @@ func (node *testNode) installSnapshot(source *testNode, shardID uint64) {
 	}
 	installed, err := writer.Install()
 	require.NoError(node.t, err)
-	node.machines[shardID], err = Open(installed, reader.GetMetadata())
+	node.machines[shardID], err = Open(installed, reader.JoinMetadata())
 	require.NoError(node.t, err)
 }
 
@@ -193,6 +193,7 @@ func (cluster *testCluster) commitCommand(shardID uint64, timestamp hlc.Timestam
 	cluster.logs[shardID] = log
 
 	for index, node := range []*testNode{cluster.buffering, cluster.compacting, cluster.restarting, cluster.flushing, cluster.receiving} {
+		node.machines[shardID].SetActiveClientLimit(index)
 		for _, actual := range node.applyLog(shardID, log, true) {
 			if index == 0 {
 				result = actual
@@ -233,7 +234,7 @@ func (cluster *testCluster) requireAgreement(shardID uint64, describe func(*Mach
 
 func (cluster *testCluster) requireEqualMetadata() {
 	for _, shardID := range cluster.listShardIDs() {
-		cluster.requireAgreement(shardID, func(machine *Machine) string { return string(encodeMetadata(machine.GetState(), &machine.results)) })
+		cluster.requireAgreement(shardID, encodeUnsealedMetadata)
 	}
 }
 

@@ -94,6 +94,7 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 		child.Receipts, child.PendingSplits = nil, nil
 		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
 	}
+	machine.stageSegments()
 	trees, err := machine.tree.Split(specs, parent.GCThreshold, parent.HighestTimestamp)
 	if errors.Is(err, syscall.ENOSPC) {
 		return nil, fmt.Errorf("%w: %w", ErrSplitNeedsSpace, err)
@@ -101,7 +102,7 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 		return nil, fmt.Errorf("split into %d shards: %w", len(specs), err)
 	}
 	machine.state = *parent
-	return openAll(trees[1:], specs[1:])
+	return openAll(trees[1:], specs[1:], &machine.results.sealed)
 }
 
 // clipTo returns the state of the next generation of a shard that holds only span. A pending write

@@ -199,7 +199,7 @@ func FuzzApply(f *testing.F) {
 func FuzzDecodeMetadata(f *testing.F) {
 	f.Add(decodeHex(f, goldenMetadata))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if machine, err := Open(nil, data); err == nil {
+		if machine, err := openMachine(nil, data, sealedResults{}); err == nil {
 			_, err = DecodeMetadata(encodeMetadata(machine.GetState(), &machine.results))
 			require.NoError(t, err)
 		}

@@ -64,7 +64,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 	if err != nil {
 		return nil, fmt.Errorf("create %d shards: %w", len(specs), err)
 	}
-	return openAll(trees, specs)
+	return openAll(trees, specs, new(sealedResults))
 }
 
 func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTable) lsm.TreeSpec {
@@ -73,11 +73,11 @@ func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTab
 	}
 }
 
-func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec) ([]*Machine, error) {
+func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults) ([]*Machine, error) {
 	machines := make([]*Machine, len(trees))
 	for index, tree := range trees {
 		var err error
-		if machines[index], err = Open(tree, specs[index].Metadata); err != nil {
+		if machines[index], err = openMachine(tree, specs[index].Metadata, sealed.shareSegments()); err != nil {
 			return nil, err
 		}
 	}
@@ -86,11 +86,19 @@ func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec) ([]*Machine, error) {
 
 // Open returns the machine of a recovered or installed tree, given its checkpoint's metadata.
 func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
+	var sealed sealedResults
+	if err := sealed.importSegments(tree.GetMetadataSegments()); err != nil {
+		return nil, err
+	}
+	return openMachine(tree, metadata, sealed)
+}
+
+func openMachine(tree *lsm.Tree, metadata []byte, sealed sealedResults) (*Machine, error) {
 	decoded, err := DecodeMetadata(metadata)
 	if err != nil {
 		return nil, err
 	}
-	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded)}
+	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
 	machine.publishState()
 	return machine, nil
 }
@@ -135,6 +143,7 @@ func (machine *Machine) BeginCheckpoint() *Checkpoint {
 	if failure := machine.failure.Load(); failure != nil {
 		return &Checkpoint{State: state, failure: *failure}
 	}
+	machine.stageSegments()
 	metadata := encodeMetadata(state, &machine.results)
 	return &Checkpoint{State: state, checkpoint: machine.tree.BeginCheckpoint(metadata, state.GCThreshold, state.HighestTimestamp)}
 }
@@ -188,6 +197,7 @@ func importState(metadata *shardpb.Metadata) *State {
 	return state.indexRecords()
 }
 
+// encodeMetadata omits the sealed results.
 func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,

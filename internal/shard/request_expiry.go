@@ -34,22 +34,55 @@ func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
 		table.threshold = max(table.threshold, commandTimestamp.Add(-RequestLifetime))
 	}
 	bound = max(bound, table.threshold)
-	for clientID, client := range table.clients {
-		bounds := table.expired[clientID]
-		expireID := func(sequence uint64, timestamp hlc.Timestamp) (isExpired bool) {
-			if timestamp < bound {
-				bounds = expiredRequests{max(bounds.sequence, sequence), max(bounds.timestamp, timestamp)}
-			}
-			return timestamp < bound
-		}
-		client.results.removeIf(func(result storedResult) bool { return expireID(result.sequence, result.requestTimestamp) })
-		if expireID(client.lowestUnanswered, client.highestRequestTimestamp) {
-			delete(table.clients, clientID)
-		}
-		if bounds != (expiredRequests{}) {
-			table.expired[clientID] = bounds
+	// Only the last step may skip a record, so a client that has bounds already must not be left to it.
+	for clientID := range table.expired {
+		if slot, position := table.sealed.findRecord(clientID); slot != nil && slot.lowestRequestTimestamp < bound {
+			table.clients[clientID] = slot.decodeClient(position)
+			slot.supersedeRecord(position)
 		}
 	}
+	table.extraBlockCount = 0
+	for clientID, client := range table.clients {
+		if !table.expireClientResults(clientID, client, bound) {
+			delete(table.clients, clientID)
+		}
+		table.extraBlockCount += client.results.getExtraBlockCount()
+	}
+	table.unsealableCount = min(table.unsealableCount, len(table.clients))
+	table.limitExpiredClients()
+	// The newest segments raise the threshold, which then refuses the IDs of the older ones without their being read.
+	for slot := range table.sealed.listSlots {
+		if slot.highestRequestTimestamp < min(bound, table.threshold) {
+			*slot = segmentSlot{}
+		} else if slot.lowestRequestTimestamp < bound {
+			table.sealed.rewriteSlot(slot, func(clientID uint64, client *clientResults) bool {
+				return table.expireClientResults(clientID, client, bound)
+			})
+			table.limitExpiredClients()
+		}
+	}
+	table.sealed.removeEmptyGroups()
+}
+
+// expireClientResults moves the client's IDs below bound to table.expired, and reports whether it has sent a later one.
+func (table *resultTable) expireClientResults(clientID uint64, client *clientResults, bound hlc.Timestamp) (isRetained bool) {
+	bounds := table.expired[clientID]
+	expireID := func(sequence uint64, timestamp hlc.Timestamp) (isExpired bool) {
+		if timestamp < bound {
+			bounds = expiredRequests{max(bounds.sequence, sequence), max(bounds.timestamp, timestamp)}
+		}
+		return timestamp < bound
+	}
+	client.results.removeIf(func(result storedResult) bool { return expireID(result.sequence, result.requestTimestamp) })
+	isRetained = !expireID(client.lowestUnanswered, client.highestRequestTimestamp)
+	if bounds != (expiredRequests{}) {
+		table.expired[clientID] = bounds
+	}
+	return isRetained
+}
+
+// limitExpiredClients enforces MaxExpiredClientCount. Calls between the additions of further clients do not change the final result.
+func (table *resultTable) limitExpiredClients() {
 	if excess := len(table.expired) - MaxExpiredClientCount; excess > 0 {
 		compareTimestamps := func(left, right expiredRequests) int { return cmp.Compare(left.timestamp, right.timestamp) }
 		table.threshold = max(table.threshold, slices.SortedFunc(maps.Values(table.expired), compareTimestamps)[excess-1].timestamp+1)

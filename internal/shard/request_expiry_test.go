@@ -12,7 +12,7 @@ import (
 
 func TestEvictedIDsStayRefusedBeyondTheClientLimitAndACheckpoint(t *testing.T) {
 	const excessCount, firstTimestamp = 10, hlc.Timestamp(1000)
-	table := importResultTable(&shardpb.Metadata{})
+	table := importResultTable(&shardpb.Metadata{}, sealedResults{})
 	var ids []tombstone.RequestID
 	for index := range uint64(MaxExpiredClientCount + excessCount) {
 		for sequence := uint64(1); sequence <= 3; sequence++ {
@@ -26,7 +26,8 @@ func TestEvictedIDsStayRefusedBeyondTheClientLimitAndACheckpoint(t *testing.T) {
 	require.Len(t, table.expired, MaxExpiredClientCount)
 	require.Equal(t, firstTimestamp+excessCount, table.threshold)
 
-	table = importResultTable(&shardpb.Metadata{RequestThreshold: uint64(table.threshold), ExpiredRequests: table.exportExpired()})
+	metadata := &shardpb.Metadata{RequestThreshold: uint64(table.threshold), ExpiredRequests: table.exportExpired()}
+	table = importResultTable(metadata, sealedResults{})
 	for _, id := range ids {
 		require.True(t, table.isExpired(id), "%v", id)
 	}

@@ -21,6 +21,13 @@ type resultList struct {
 	inlineResults [2]storedResult
 }
 
+// isLongerThan may count removed results. count is below maxResultBlockLength.
+func (list *resultList) isLongerThan(count int) bool {
+	return len(list.blocks) > 1 || len(list.blocks) == 1 && len(list.blocks[0]) > count
+}
+
+func (list *resultList) getExtraBlockCount() int { return max(len(list.blocks)-1, 0) }
+
 // searchSequence returns where the result for sequence is or belongs. The list is not empty.
 func (list *resultList) searchSequence(sequence uint64) (blockIndex, position int, isFound bool) {
 	blockIndex = len(list.blocks) - 1
@@ -76,10 +83,12 @@ func (list *resultList) removeBelow(lowest uint64) {
 	}
 }
 
-// removeIf removes the results for which isRemoved holds.
+// removeIf removes the results for which isRemoved holds. It passes none below lowest, which only some replicas still have.
 func (list *resultList) removeIf(isRemoved func(storedResult) bool) {
 	for index, block := range list.blocks {
-		list.blocks[index] = slices.DeleteFunc(block, isRemoved)
+		list.blocks[index] = slices.DeleteFunc(block, func(result storedResult) bool {
+			return result.sequence < list.lowest || isRemoved(result)
+		})
 	}
 	list.blocks = slices.DeleteFunc(list.blocks, func(block []storedResult) bool { return len(block) == 0 })
 }

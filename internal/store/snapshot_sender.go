@@ -92,7 +92,6 @@ func (store *Store) startSnapshots() {
 			tree := leader.GetMachine().GetTree()
 			erasedThrough := tree.GetErasedThrough()
 			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
-			transfer.unsentMetadata = transfer.reader.GetMetadata()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
 			}
@@ -105,7 +104,8 @@ func (store *Store) startSnapshots() {
 // while this node still holds them, however long the network delays a chunk.
 func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err error) {
 	if chunk.Sequence == 0 {
-		summary, watermark, err := shard.SummarizeMetadata(transfer.unsentMetadata)
+		transfer.unsentMetadata = transfer.reader.JoinMetadata()
+		summary, watermark, err := shard.SummarizeMetadata(transfer.reader.GetMetadata())
 		chunk.Summary, chunk.UnresolvedWatermark = summary, uint64(watermark)
 		return err
 	}

@@ -197,9 +197,11 @@ type Checkpoint struct {
 	Tables           []*Table          `protobuf:"bytes,9,rep,name=tables,proto3" json:"tables,omitempty"`
 	TombstoneBatches []*TombstoneBatch `protobuf:"bytes,10,rep,name=tombstone_batches,json=tombstoneBatches,proto3" json:"tombstone_batches,omitempty"`
 	// If not zero, a version at or above this timestamp was dropped, and one that it shadowed may remain.
-	ShadowedFrom  uint64 `protobuf:"fixed64,11,opt,name=shadowed_from,json=shadowedFrom,proto3" json:"shadowed_from,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShadowedFrom uint64 `protobuf:"fixed64,11,opt,name=shadowed_from,json=shadowedFrom,proto3" json:"shadowed_from,omitempty"`
+	// Further state of the state machine.
+	MetadataSegments []*MetadataSegment `protobuf:"bytes,20,rep,name=metadata_segments,json=metadataSegments,proto3" json:"metadata_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -309,6 +311,68 @@ func (x *Checkpoint) GetShadowedFrom() uint64 {
 	return 0
 }
 
+func (x *Checkpoint) GetMetadataSegments() []*MetadataSegment {
+	if x != nil {
+		return x.MetadataSegments
+	}
+	return nil
+}
+
+// MetadataSegment is immutable data that the file stores once, for all checkpoints that have it.
+type MetadataSegment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The file numbers its segments from 1, in order of first appearance. It is zero in memory.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// In the file, only the first appearance has it.
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MetadataSegment) Reset() {
+	*x = MetadataSegment{}
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MetadataSegment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MetadataSegment) ProtoMessage() {}
+
+func (x *MetadataSegment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MetadataSegment.ProtoReflect.Descriptor instead.
+func (*MetadataSegment) Descriptor() ([]byte, []int) {
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MetadataSegment) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *MetadataSegment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Table struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -322,7 +386,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[3]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +398,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[3]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +411,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{3}
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Table) GetNumber() uint64 {
@@ -384,7 +448,7 @@ type TombstoneBatch struct {
 
 func (x *TombstoneBatch) Reset() {
 	*x = TombstoneBatch{}
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[4]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +460,7 @@ func (x *TombstoneBatch) String() string {
 func (*TombstoneBatch) ProtoMessage() {}
 
 func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[4]
+	mi := &file_internal_manifest_manifestpb_manifest_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +473,7 @@ func (x *TombstoneBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstoneBatch.ProtoReflect.Descriptor instead.
 func (*TombstoneBatch) Descriptor() ([]byte, []int) {
-	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{4}
+	return file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TombstoneBatch) GetEncoded() []byte {
@@ -451,7 +515,7 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.tidemark.manifest.ChangeKindR\x04kind\x12=\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x01(\v2\x1d.tidemark.manifest.CheckpointR\n" +
-	"checkpoint\"\xb9\x03\n" +
+	"checkpoint\"\x8a\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
@@ -466,7 +530,11 @@ const file_internal_manifest_manifestpb_manifest_proto_rawDesc = "" +
 	"\x06tables\x18\t \x03(\v2\x18.tidemark.manifest.TableR\x06tables\x12N\n" +
 	"\x11tombstone_batches\x18\n" +
 	" \x03(\v2!.tidemark.manifest.TombstoneBatchR\x10tombstoneBatches\x12#\n" +
-	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\"R\n" +
+	"\rshadowed_from\x18\v \x01(\x06R\fshadowedFrom\x12O\n" +
+	"\x11metadata_segments\x18\x14 \x03(\v2\".tidemark.manifest.MetadataSegmentR\x10metadataSegments\"=\n" +
+	"\x0fMetadataSegment\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"R\n" +
 	"\x05Table\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12!\n" +
 	"\fgc_threshold\x18\x02 \x01(\x06R\vgcThreshold\x12\x0e\n" +
@@ -499,26 +567,28 @@ func file_internal_manifest_manifestpb_manifest_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_manifest_manifestpb_manifest_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_manifest_manifestpb_manifest_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_manifest_manifestpb_manifest_proto_goTypes = []any{
-	(ChangeKind)(0),        // 0: tidemark.manifest.ChangeKind
-	(*Edit)(nil),           // 1: tidemark.manifest.Edit
-	(*Change)(nil),         // 2: tidemark.manifest.Change
-	(*Checkpoint)(nil),     // 3: tidemark.manifest.Checkpoint
-	(*Table)(nil),          // 4: tidemark.manifest.Table
-	(*TombstoneBatch)(nil), // 5: tidemark.manifest.TombstoneBatch
+	(ChangeKind)(0),         // 0: tidemark.manifest.ChangeKind
+	(*Edit)(nil),            // 1: tidemark.manifest.Edit
+	(*Change)(nil),          // 2: tidemark.manifest.Change
+	(*Checkpoint)(nil),      // 3: tidemark.manifest.Checkpoint
+	(*MetadataSegment)(nil), // 4: tidemark.manifest.MetadataSegment
+	(*Table)(nil),           // 5: tidemark.manifest.Table
+	(*TombstoneBatch)(nil),  // 6: tidemark.manifest.TombstoneBatch
 }
 var file_internal_manifest_manifestpb_manifest_proto_depIdxs = []int32{
 	2, // 0: tidemark.manifest.Edit.changes:type_name -> tidemark.manifest.Change
 	0, // 1: tidemark.manifest.Change.kind:type_name -> tidemark.manifest.ChangeKind
 	3, // 2: tidemark.manifest.Change.checkpoint:type_name -> tidemark.manifest.Checkpoint
-	4, // 3: tidemark.manifest.Checkpoint.tables:type_name -> tidemark.manifest.Table
-	5, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: tidemark.manifest.Checkpoint.tables:type_name -> tidemark.manifest.Table
+	6, // 4: tidemark.manifest.Checkpoint.tombstone_batches:type_name -> tidemark.manifest.TombstoneBatch
+	4, // 5: tidemark.manifest.Checkpoint.metadata_segments:type_name -> tidemark.manifest.MetadataSegment
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_manifest_manifestpb_manifest_proto_init() }
@@ -532,7 +602,7 @@ func file_internal_manifest_manifestpb_manifest_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_manifest_manifestpb_manifest_proto_rawDesc), len(file_internal_manifest_manifestpb_manifest_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

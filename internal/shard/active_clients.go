@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+const (
+	// maxSealedResultCount bounds what the next request of a sealed client decodes. A client with more results stays active.
+	maxSealedResultCount = 16
+	// activeClientBytes is the memory of an active client with one block of results, including its map entry.
+	activeClientBytes = int64(unsafe.Sizeof(clientResults{})) + 48
+	resultBlockBytes  = int64(unsafe.Sizeof(storedResult{})) * maxResultBlockLength
+)
+
+// activateClient returns the mutable record of a client that is not active. It invalidates all records returned earlier.
+func (table *resultTable) activateClient(clientID uint64) *clientResults {
+	table.sealExcessClients()
+	switch slot, position := table.sealed.findRecord(clientID); {
+	case slot == nil:
+		table.clients[clientID] = new(clientResults)
+	case 4*slot.liveCount > len(slot.clientIDs):
+		table.clients[clientID] = slot.decodeClient(position)
+		slot.supersedeRecord(position)
+	default: // This bounds the memory of superseded records.
+		maps.Insert(table.clients, slot.listClients)
+		*slot = segmentSlot{}
+	}
+	return table.clients[clientID]
+}
+
+// sealExcessClients moves the active clients to segments if there are too many.
+func (table *resultTable) sealExcessClients() {
+	limit := cmp.Or(table.activeClientLimit, maxSegmentClientCount)
+	if len(table.clients) < table.unsealableCount+limit {
+		return
+	}
+	var records []*shardpb.ClientResults
+	retained := map[uint64]*clientResults{}
+	for _, clientID := range slices.Sorted(maps.Keys(table.clients)) {
+		if client := table.clients[clientID]; client.results.isLongerThan(maxSealedResultCount) {
+			retained[clientID] = client
+		} else {
+			records = append(records, client.exportRecord(clientID))
+		}
+	}
+	for chunk := range slices.Chunk(records, limit) {
+		table.sealed.addSegment(table.sealed.encodeSegment(chunk))
+	}
+	table.clients, table.unsealableCount = retained, len(retained)
+}
+
+// findClient returns the client's record, which may be empty, without activating it.
+func (table *resultTable) findClient(clientID uint64) *clientResults {
+	if client := table.clients[clientID]; client != nil {
+		return client
+	}
+	if slot, position := table.sealed.findRecord(clientID); slot != nil {
+		return slot.decodeClient(position)
+	}
+	return new(clientResults)
+}
+
+// SetActiveClientLimit sets the number of clients at which their results are sealed. Zero selects the maximum.
+func (machine *Machine) SetActiveClientLimit(limit int) {
+	machine.results.mutex.Lock()
+	defer machine.results.mutex.Unlock()
+	machine.results.activeClientLimit = min(limit, maxSegmentClientCount)
+}
+
+// ResultStats describes a machine's deduplication results.
+type ResultStats struct {
+	// MemoryBytes is an estimate. It includes the segments that other parts of a split share.
+	MemoryBytes int64
+	// UnpublishedBytes is the size of the segments that the next checkpoint or split must write.
+	UnpublishedBytes int64
+}
+
+// GetResultStats visits each segment, but no client.
+func (machine *Machine) GetResultStats() ResultStats {
+	table := &machine.results
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	activeBytes := int64(len(table.clients))*activeClientBytes + int64(table.extraBlockCount)*resultBlockBytes
+	return ResultStats{MemoryBytes: activeBytes + table.sealed.getMemoryBytes(), UnpublishedBytes: table.sealed.unpublishedBytes}
+}
+
+// stageSegments makes the sealed results part of the tree's next checkpoint or split.
+func (machine *Machine) stageSegments() {
+	machine.tree.SetMetadataSegments(machine.results.sealed.listStoredSegments())
+	machine.results.mutex.Lock()
+	defer machine.results.mutex.Unlock()
+	machine.results.sealed.unpublishedBytes = 0
+}
