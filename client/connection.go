@@ -31,10 +31,6 @@ const (
 	windowBytes       = 16 << 20
 	socketBufferBytes = 256 << 10
 
-	// A busy node asks for a pause between batches, which applies within these limits.
-	maxPacedBatchBytes = 256 << 10
-	maxBatchInterval   = 20 * time.Millisecond
-
 	minReconnectDelay = 25 * time.Millisecond
 )
 
@@ -64,8 +60,6 @@ type connection struct {
 	// isBypassed mirrors the prober. bypassedSegment is that of a call that went around the node since the last sweep.
 	isBypassed      atomic.Bool
 	bypassedSegment atomic.Pointer[routing.Segment]
-	// batchInterval is the pause after a small batch that the node last asked for.
-	batchInterval atomic.Int64
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -332,9 +326,6 @@ func (connection *connection) sendBatches(ctx context.Context, stream streamTran
 		if stream.sendBatch(mem.BufferSlice{mem.NewBuffer(buffer, pool)}) != nil {
 			return
 		}
-		if size < maxPacedBatchBytes {
-			time.Sleep(time.Duration(connection.batchInterval.Load()))
-		}
 	}
 }
 
@@ -361,7 +352,6 @@ func (connection *connection) receiveBatches(stream streamTransport) error {
 			return err
 		}
 		connection.waitingSince.Store(0)
-		connection.batchInterval.Store(int64(min(time.Duration(batch.BatchIntervalMicroseconds)*time.Microsecond, maxBatchInterval)))
 		connection.mutex.Lock()
 		for _, response := range batch.Responses {
 			calls = append(calls, connection.pending.removeSent(response.Tag))
