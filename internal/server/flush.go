@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/osenv"
 )
 
 // connectionQueue holds the connections whose responses nothing is sending yet. It is safe for concurrent use.
@@ -49,10 +50,11 @@ func (queue *connectionQueue) flushConnections() {
 type flushingExecutor struct {
 	env.Executor
 	unflushed *connectionQueue
+	loop      *osenv.Loop
 }
 
 func (executor flushingExecutor) Submit(class env.TaskClass, task func()) {
-	if class != env.TaskRead {
+	if executor.loop.RequestYield(); class != env.TaskRead {
 		executor.Executor.Submit(class, task)
 		return
 	}

@@ -117,7 +117,10 @@ func callOnLoop[T any](ctx context.Context, server *Server, start func(done func
 	}
 	outcomes := make(chan outcome, 1)
 	server.loop.Post(func() {
-		start(func(value T, failure *pb.Error) { outcomes <- outcome{value, failure} })
+		start(func(value T, failure *pb.Error) {
+			outcomes <- outcome{value, failure}
+			server.loop.RequestYield()
+		})
 	})
 	var zero T
 	select {

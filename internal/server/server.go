@@ -190,7 +190,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	server.loop.SetCycleInterval(server.config.CycleInterval)
 	server.loop.SetFlush(server.unflushed.flushConnections)
 	go server.loop.Run()
-	go server.executor.AdaptProcessorCount(ctx)
+	go server.executor.AdaptProcessorCount(ctx, server.loop)
 	server.startupReason.Store(nil)
 	go startupServer.GracefulStop()
 	go func() { _ = server.grpcServer.Serve(router.newListener(router.grpcConnections)) }()
@@ -239,7 +239,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed})
+	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed, server.loop})
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}

@@ -41,7 +41,10 @@ func (service *keyValueService) Stream(messages grpc.BidiStreamingServer[pb.Requ
 	return stream.sendResponses()
 }
 
-func (stream *grpcStream) requestSend(bool) { stream.canSend.Signal() }
+func (stream *grpcStream) requestSend(bool) {
+	stream.canSend.Signal()
+	stream.server.loop.RequestYield()
+}
 
 func (stream *grpcStream) resumeReceiving() {
 	stream.mutex.Lock()

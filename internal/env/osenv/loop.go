@@ -3,7 +3,6 @@ package osenv
 
 import (
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +15,7 @@ var ErrStopped = errors.New("event loop has stopped")
 
 // LoopStats counts a loop's work.
 type LoopStats struct {
-	CycleCount, PacedCycleCount uint64
+	CycleCount, PacedCycleCount, DedicatedCycleCount uint64
 	// BusyTime is the wall time spent in cycles.
 	BusyTime time.Duration
 	// Interval is the current paced interval, or zero.
@@ -32,8 +31,8 @@ type Loop struct {
 	poller     *poller
 	isStopping atomic.Bool
 	stopped    chan struct{}
-	// pacedInterval is zero unless the loop is paced.
-	pacedInterval atomic.Int64
+	// isDedicated is set while the loop keeps a processor to itself.
+	isDedicated, mustYield atomic.Bool
 	// isFlushPending is set while a call of flush is certain to begin.
 	isFlushPending atomic.Bool
 	flush          func()
@@ -47,7 +46,8 @@ type Loop struct {
 	timers   env.TimerQueue
 	stats    LoopStats
 
-	pacer pacer
+	pacer      pacer
+	dedication dedicationPlanner
 	// cycleWallTime is the start of the last cycle since the Unix epoch, and cycleStartTime on the monotonic clock.
 	cycleWallTime, cycleStartTime time.Duration
 	cycleRequestCount             int
@@ -72,10 +72,6 @@ func (loop *Loop) SetCycleInterval(interval time.Duration) {
 
 // CountRequest records that the cycle begins a client's request. Those are the load. Only the loop may call it.
 func (loop *Loop) CountRequest() { loop.cycleRequestCount++ }
-
-// GetPacedInterval returns the current interval while the loop is paced, and otherwise zero.
-// It is safe for concurrent use.
-func (loop *Loop) GetPacedInterval() time.Duration { return time.Duration(loop.pacedInterval.Load()) }
 
 // GetWallTime implements env.Clock.
 func (loop *Loop) GetWallTime() time.Time { return time.Now() }
@@ -154,48 +150,6 @@ func (loop *Loop) Stop() {
 func (loop *Loop) RequestStop() {
 	loop.isStopping.Store(true)
 	loop.Post(func() {})
-}
-
-// waitForWork returns when the next cycle should start, with the poller's events collected.
-func (loop *Loop) waitForWork() {
-	var interval, cycleDelay time.Duration
-	if loop.pacer.isPaced() {
-		interval, cycleDelay = loop.pacer.getCycleInterval(), loop.pacer.getCycleDelay(loop.cycleWallTime)
-	} else if loop.poller.attachToRuntime() != nil {
-		interval, cycleDelay = time.Millisecond, time.Millisecond // Without a spare file descriptor, the loop can only poll.
-	}
-	loop.pacedInterval.Store(int64(interval))
-	loop.stats.Interval = interval
-	if interval > 0 {
-		loop.poller.detachFromRuntime()
-		loop.stats.PacedCycleCount++
-		deadline := loop.cycleStartTime + cycleDelay
-		if delay := deadline - loop.GetMonotonicTime(); delay > 0 {
-			loop.poller.sleep(delay)
-			loop.poller.collectEvents()
-			return
-		}
-	} else if !loop.deferred.HasCallback(loop.skippedPhase) && loop.prepareWait() {
-		loop.poller.waitForEvents()
-		return
-	}
-	runtime.Gosched() // Starts the last cycle's tasks even if no other processor is idle.
-	loop.poller.collectEvents()
-}
-
-// prepareWait makes the next timer or Post end a wait. It returns false if one is already due.
-func (loop *Loop) prepareWait() bool {
-	deadline, hasTimer := loop.timers.GetNextDeadline()
-	if !hasTimer {
-		deadline = loop.cycleStartTime.Truncate(time.Hour) + 2*time.Hour
-	} else if deadline <= loop.GetMonotonicTime() {
-		return false
-	}
-	loop.poller.setDeadline(loop.origin.Add(deadline))
-	loop.mutex.Lock()
-	defer loop.mutex.Unlock()
-	loop.isWaiting = len(loop.posted) == 0
-	return loop.isWaiting
 }
 
 func (loop *Loop) runCycle() {

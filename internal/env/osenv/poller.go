@@ -1,6 +1,7 @@
 package osenv
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -62,8 +63,8 @@ func (watch *Watch) Close() {
 	}
 }
 
-// poller wraps a level-triggered epoll instance. It waits in the Go runtime's own poller, because
-// a goroutine that blocks in epoll_wait keeps its processor until another thread takes it away.
+// poller wraps a level-triggered epoll instance. It waits either in a raw system call or in the Go runtime's
+// own poller. An ordinary blocking call costs more than both, because another thread must take its processor.
 type poller struct {
 	descriptor int
 	watches    map[int32]*Watch
@@ -72,8 +73,10 @@ type poller struct {
 	// alarm is a timerfd that the runtime polls, and that nothing reads.
 	alarm           *os.File
 	alarmDescriptor int
+	// wakeFile is an edge-triggered eventfd in the epoll instance.
+	wakeFile *os.File
 
-	// file is a duplicate of descriptor that the runtime polls, or nil while the loop is paced.
+	// file is a duplicate of descriptor that the runtime polls, or nil.
 	file    atomic.Pointer[os.File]
 	rawFile syscall.RawConn
 	// deadline is the last one that the loop set on file, or zero once it has expired.
@@ -89,7 +92,7 @@ func newPoller() (*poller, error) {
 	}
 	result := &poller{descriptor: descriptor, watches: map[int32]*Watch{}, events: make([]unix.EpollEvent, 0, maxEventsPerCycle)}
 	result.tryCollect = func(uintptr) bool {
-		result.collectEvents()
+		result.collectEvents(0)
 		return len(result.events) > 0
 	}
 	if result.alarmDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err != nil {
@@ -98,7 +101,12 @@ func newPoller() (*poller, error) {
 	}
 	result.alarm = os.NewFile(uintptr(result.alarmDescriptor), "timerfd")
 	// os.NewFile registers only a non-blocking descriptor with the runtime.
-	if err := errors.Join(unix.SetNonblock(descriptor, true), result.attachToRuntime()); err != nil {
+	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
+	if err = os.NewSyscallError("eventfd", err); err == nil {
+		result.wakeFile = os.NewFile(uintptr(wakeDescriptor), "eventfd")
+		err = result.setInterest(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET)
+	}
+	if err := errors.Join(err, unix.SetNonblock(descriptor, true), result.attachToRuntime()); err != nil {
 		result.close()
 		return nil, err
 	}
@@ -110,7 +118,7 @@ func (poller *poller) setInterest(operation, descriptor int, events uint32) erro
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(poller.descriptor, operation, descriptor, &event))
 }
 
-// attachToRuntime enables setDeadline, waitForEvents and wake.
+// attachToRuntime enables setDeadline and waitInRuntime.
 func (poller *poller) attachToRuntime() error {
 	if poller.file.Load() != nil {
 		return nil
@@ -141,7 +149,7 @@ func (poller *poller) detachFromRuntime() {
 
 // setDeadline skips an unchanged deadline, because setting one may wake a thread of the runtime.
 func (poller *poller) setDeadline(deadline time.Time) {
-	if !deadline.Equal(poller.deadline) {
+	if poller.file.Load() != nil && !deadline.Equal(poller.deadline) {
 		poller.deadline = deadline
 		_ = poller.file.Load().SetReadDeadline(deadline) // attachToRuntime has shown that this works.
 	}
@@ -149,14 +157,19 @@ func (poller *poller) setDeadline(deadline time.Time) {
 
 // wake ends the wait that follows the last setDeadline. It is safe for concurrent use.
 func (poller *poller) wake() {
-	_ = poller.file.Load().SetReadDeadline(time.Unix(1, 0)) // Fails only for a nil or closed file, on which nothing waits.
+	// Both calls fail only on a closed file, on which nothing waits.
+	if file := poller.file.Load(); file != nil {
+		_ = file.SetReadDeadline(time.Unix(1, 0))
+	} else {
+		_, _ = poller.wakeFile.Write(binary.NativeEndian.AppendUint64(nil, 1))
+	}
 }
 
-// waitForEvents collects events once there are any, or after the deadline or wake.
-func (poller *poller) waitForEvents() {
+// waitInRuntime collects events once there are any, or after the deadline or wake.
+func (poller *poller) waitInRuntime() {
 	if poller.rawFile.Read(poller.tryCollect) != nil {
 		poller.deadline = time.Time{}
-		poller.collectEvents()
+		poller.collectEvents(0)
 	}
 }
 
@@ -170,10 +183,20 @@ func (poller *poller) sleep(delay time.Duration) {
 	time.Sleep(time.Until(deadline))
 }
 
-// collectEvents does not block, so it bypasses the scheduler's system call accounting.
-func (poller *poller) collectEvents() {
+// sleepWithProcessor sleeps without telling the scheduler. No other goroutine can use the processor meanwhile.
+func sleepWithProcessor(delay time.Duration) {
+	// The runtime's preemption signal ends the call early.
+	for deadline := time.Now().Add(delay); delay > 0; delay = time.Until(deadline) {
+		duration := unix.NsecToTimespec(int64(delay))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&duration)), 0, 0)
+	}
+}
+
+// collectEvents waits for events until a signal or the timeout, and keeps the processor meanwhile.
+func (poller *poller) collectEvents(timeout time.Duration) {
+	milliseconds := (timeout + time.Millisecond - 1).Milliseconds()
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller.descriptor),
-		uintptr(unsafe.Pointer(unsafe.SliceData(poller.events))), maxEventsPerCycle, 0, 0, 0)
+		uintptr(unsafe.Pointer(unsafe.SliceData(poller.events))), maxEventsPerCycle, uintptr(milliseconds), 0, 0)
 	if errno == unix.EINTR {
 		count = 0
 	} else if errno != 0 {
@@ -193,6 +216,6 @@ func (poller *poller) dispatchEvents() {
 func (poller *poller) close() {
 	poller.isClosed = true
 	poller.detachFromRuntime()
-	_ = poller.alarm.Close()
+	_, _ = poller.alarm.Close(), poller.wakeFile.Close()
 	_ = unix.Close(poller.descriptor)
 }

@@ -48,25 +48,22 @@ func (planner *processorPlanner) planCount(usedCores, runningTasks float64, coun
 	return min(max(planned, minProcessorCount), planner.maxCount)
 }
 
-// AdaptProcessorCount keeps GOMAXPROCS just above the process's CPU usage, and at most at its
-// initial value, until ctx ends. While a processor is idle, the Go scheduler wakes a thread for
-// every hand-off between goroutines; without one, a hand-off needs no system call.
-func (executor *Executor) AdaptProcessorCount(ctx context.Context) {
-	count := runtime.GOMAXPROCS(0)
-	if count <= minProcessorCount {
-		return
-	}
+// AdaptProcessorCount keeps GOMAXPROCS just above the process's CPU usage, and at most at its initial
+// value, until ctx ends. A processor that loop keeps to itself is extra. While a processor is idle, the Go scheduler
+// wakes a thread for every hand-off between goroutines; without one, a hand-off needs no system call.
+func (executor *Executor) AdaptProcessorCount(ctx context.Context, loop *Loop) {
+	count, remainingDedicatedCount := runtime.GOMAXPROCS(0), 0
 	planner := processorPlanner{maxCount: count}
 	defer runtime.GOMAXPROCS(count)
 	for ctx.Err() == nil {
 		startTime, startCPUTime := time.Now(), getCPUTime()
 		sleepUntilNextPeriod(usageSampleInterval)
 		elapsed := float64(time.Since(startTime))
-		planned := planner.planCount(float64(getCPUTime()-startCPUTime)/elapsed, float64(executor.busyTime.Swap(0))/elapsed, count)
-		if planned != count {
-			count = planned
-			runtime.GOMAXPROCS(count)
+		count = planner.planCount(float64(getCPUTime()-startCPUTime)/elapsed, float64(executor.busyTime.Swap(0))/elapsed, count)
+		if remainingDedicatedCount = max(remainingDedicatedCount-1, 0); loop.isDedicated.Load() {
+			remainingDedicatedCount = usageSampleCount
 		}
+		runtime.GOMAXPROCS(count + min(remainingDedicatedCount, 1))
 	}
 }
 
