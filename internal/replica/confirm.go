@@ -3,76 +3,169 @@ package replica
 import (
 	"time"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/readindex"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
 const (
 	// confirmationRetryDelay is the age from which each tick repeats a round.
 	confirmationRetryDelay = 20 * time.Millisecond
-	// minBroadcastReadCount is the size from which a round goes to all at once. The fastest
-	// followers then decide its latency, and its reads share the cost of the messages.
+	// minBroadcastReadCount is the number of one shard's reads from which a round goes to all its followers at once.
+	// The fastest then decide its latency, and its reads share the cost of the messages.
 	minBroadcastReadCount = 4
 )
 
-// confirmationState proves, for latest reads, that no later term had begun when they arrived.
-// It relies on no clock: a majority answers a message that was sent after the reads arrived.
+// confirmer drives package readindex for all replicas of a node.
+type confirmer struct {
+	readindex.Node
+	host  *Host
+	peers map[identity.NodeID]*readindex.Peer
+	// startingLeaders have reads without a round, and waitingLeaders have reads with one.
+	startingLeaders, waitingLeaders     replicaQueue
+	isAdvanceDeferred, isCheckScheduled bool
+	advanceRoundsFunc, checkLeadersFunc func()
+}
+
+func newConfirmer(host *Host) *confirmer {
+	created := &confirmer{
+		Node: readindex.NewNode(identity.BootID(host.drawIncarnation())), host: host, peers: map[identity.NodeID]*readindex.Peer{},
+		startingLeaders: replicaQueue{membershipBit: 64}, waitingLeaders: replicaQueue{membershipBit: 32},
+	}
+	created.advanceRoundsFunc, created.checkLeadersFunc = created.advanceRounds, created.checkLeaders
+	return created
+}
+
+func (confirmer *confirmer) getPeer(node identity.NodeID) *readindex.Peer {
+	peer := confirmer.peers[node]
+	if peer == nil {
+		peer = new(readindex.Peer)
+		confirmer.peers[node] = peer
+	}
+	return peer
+}
+
+func (confirmer *confirmer) deferAdvance() {
+	if !confirmer.isAdvanceDeferred {
+		confirmer.isAdvanceDeferred = true
+		confirmer.host.Loop.Defer(env.PhasePropose, confirmer.advanceRoundsFunc)
+	}
+}
+
+// advanceRounds starts one round for the cycle's reads, and passes on the confirmed ones. No read can
+// arrive between the start of the round and the last joinRound.
+func (confirmer *confirmer) advanceRounds() {
+	confirmer.isAdvanceDeferred = false
+	if len(confirmer.startingLeaders.replicas) > 0 {
+		confirmer.StartRound()
+		confirmer.startingLeaders.drainReplicas((*Replica).joinRound)
+	}
+	confirmer.waitingLeaders.drainReplicas((*Replica).advanceConfirmation)
+	if len(confirmer.waitingLeaders.replicas) > 0 && !confirmer.isCheckScheduled {
+		confirmer.isCheckScheduled = true
+		confirmer.host.Loop.Schedule(hedgeCheckInterval, confirmer.checkLeadersFunc)
+	}
+}
+
+// checkLeaders starts the timers of the leaders that still wait, so that a prompt round needs none of its own.
+func (confirmer *confirmer) checkLeaders() {
+	confirmer.isCheckScheduled = false
+	for _, replica := range confirmer.waitingLeaders.replicas {
+		if replica.requestTick(); replica.leadership != nil && replica.leadership.hasLazyFollowers {
+			replica.checkHedge()
+		}
+	}
+}
+
+// confirmationState is a linked list of a leader's latest reads that are not confirmed yet, in order of arrival.
 type confirmationState struct {
-	arrived []*read
-	rounds  []confirmationRound
-	// lastRound numbers the rounds of this term.
+	// The reads from firstWithoutRound on have no round yet.
+	first, firstWithoutRound, last *read
+	// lastRound is that of the latest read that has one.
 	lastRound uint64
 }
 
-type confirmationRound struct {
-	number    uint64
-	startTime time.Duration
-	reads     []*read
-}
-
-func (confirmation *confirmationState) isRequested() bool {
-	return len(confirmation.arrived) > 0
+func (confirmation *confirmationState) hasRound() bool {
+	return confirmation.first != confirmation.firstWithoutRound
 }
 
 func (confirmation *confirmationState) isOverdue(now, delay time.Duration) bool {
-	return len(confirmation.rounds) > 0 && now-confirmation.rounds[0].startTime >= delay
+	return confirmation.hasRound() && now-confirmation.first.roundStartTime >= delay
+}
+
+func (confirmation *confirmationState) pushRead(read *read) {
+	if confirmation.first == nil {
+		confirmation.first = read
+	} else {
+		confirmation.last.next = read
+	}
+	if confirmation.last = read; confirmation.firstWithoutRound == nil {
+		confirmation.firstWithoutRound = read
+	}
+}
+
+func (confirmation *confirmationState) popRead() *read {
+	read := confirmation.first
+	confirmation.first, read.next = read.next, nil
+	return read
 }
 
 func (replica *Replica) requestConfirmation(read *read) {
-	confirmation := &replica.leadership.confirmation
-	confirmation.arrived = append(confirmation.arrived, read)
-	replica.markChanged()
+	replica.leadership.confirmation.pushRead(read)
+	if replica.startConfirmation(); !replica.leadership.isReady {
+		replica.markChanged()
+	}
 }
 
-// startConfirmation starts a round for the reads that have arrived. Before the leader is ready,
+// startConfirmation gives the reads that have arrived a round in this cycle. Before the leader is ready,
 // its commit index may miss entries of earlier terms.
 func (replica *Replica) startConfirmation() {
-	leadership := replica.leadership
-	confirmation := &leadership.confirmation
-	if !confirmation.isRequested() || !leadership.isReady {
-		return
+	if leadership := replica.leadership; leadership.isReady && leadership.confirmation.firstWithoutRound != nil {
+		replica.host.confirmer.startingLeaders.addReplica(replica)
+		replica.host.confirmer.deferAdvance()
 	}
-	for _, read := range confirmation.arrived {
-		read.index = replica.raft.GetCommitIndex()
-	}
-	isLarge := len(confirmation.arrived) >= minBroadcastReadCount
-	confirmation.lastRound++
-	confirmation.rounds = append(confirmation.rounds, confirmationRound{confirmation.lastRound, replica.host.Loop.GetMonotonicTime(), confirmation.arrived})
-	confirmation.arrived = make([]*read, 0, len(confirmation.arrived))
-	replica.sendConfirmation(isLarge)
-	if leadership.hasLazyFollowers && !isLarge {
-		replica.requestHedgeCheck()
-	}
-	replica.completeRounds()
 }
 
-func (replica *Replica) sendConfirmation(isBroadcast bool) {
-	leadership := replica.leadership
-	message := Message{Kind: KindConfirm, Term: leadership.term, Nonce: leadership.confirmation.lastRound}
-	for _, follower := range leadership.followers {
-		if isBroadcast || leadership.isEager(follower) {
-			replica.sendMessage(follower.ID, &message)
-		}
+func (replica *Replica) joinRound() {
+	leadership, confirmer := replica.leadership, replica.host.confirmer
+	if leadership == nil || !leadership.isReady {
+		return
 	}
+	confirmation, now, readCount := &leadership.confirmation, replica.host.Loop.GetMonotonicTime(), 0
+	confirmation.lastRound = confirmer.GetRound().Number
+	for read := confirmation.firstWithoutRound; read != nil; read = read.next {
+		read.index, read.round, read.roundStartTime = replica.raft.GetCommitIndex(), confirmation.lastRound, now
+		readCount++
+	}
+	confirmation.firstWithoutRound = nil
+	if replica.chooseEagerFollowers(); readCount >= minBroadcastReadCount {
+		replica.sendConfirmationRequests(true)
+	}
+	confirmer.waitingLeaders.addReplica(replica)
+}
+
+// advanceConfirmation passes on the reads that a quorum has confirmed, and sends the requests that the others lack.
+func (replica *Replica) advanceConfirmation() {
+	// Each read's callback may end the leadership.
+	for leadership, confirmedRound := replica.leadership, uint64(0); leadership != nil && leadership == replica.leadership; {
+		confirmation := &leadership.confirmation
+		if !confirmation.hasRound() {
+			return
+		}
+		round := confirmation.first.round
+		if round > confirmedRound && !replica.hasQuorumOf(func(follower *follower) bool { return follower.hasConfirmed(round) }) {
+			replica.sendConfirmationRequests(false)
+			replica.host.confirmer.waitingLeaders.addReplica(replica)
+			return
+		}
+		confirmedRound = round
+		replica.advanceRead(confirmation.popRead())
+	}
+}
+
+func (follower *follower) hasConfirmed(round uint64) bool {
+	return follower.confirmation.HasConfirmed(follower.peer, round)
 }
 
 // hasQuorumOf reports whether the leader and the followers that satisfy isMember are a majority.
@@ -82,48 +175,105 @@ func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
 	})
 }
 
-// handleConfirm answers only if this replica has voted in no later term, and cannot have forgotten
-// such a vote.
+func (replica *Replica) sendConfirmationRequests(isBroadcast bool) {
+	leadership, confirmer := replica.leadership, replica.host.confirmer
+	for _, follower := range leadership.followers {
+		if !isBroadcast && !leadership.isEager(follower) {
+			continue
+		}
+		switch confirmer.TakeRequest(follower.peer, &follower.confirmation, leadership.confirmation.lastRound) {
+		case readindex.NodeRequest:
+			confirmer.sendNodeMessage(follower.ID.GetNode(), KindNodeConfirm, readindex.Reply{Round: confirmer.GetRound()})
+		case readindex.ShardRequest:
+			replica.sendShardRequest(follower)
+		}
+	}
+}
+
+// repeatConfirmation asks each follower that has not confirmed the last round, in case a message was lost.
+func (replica *Replica) repeatConfirmation() {
+	for _, follower := range replica.leadership.followers {
+		if confirmation := &replica.leadership.confirmation; confirmation.hasRound() && !follower.hasConfirmed(confirmation.lastRound) {
+			replica.sendShardRequest(follower)
+		}
+	}
+}
+
+func (replica *Replica) sendShardRequest(follower *follower) {
+	request := readindex.Reply{Round: replica.host.confirmer.GetRound()}
+	replica.sendMessage(follower.ID, makeConfirmation(KindConfirm, replica.leadership.term, request))
+}
+
+func (confirmer *confirmer) sendNodeMessage(to identity.NodeID, kind MessageKind, content readindex.Reply) {
+	message := makeConfirmation(kind, 0, content)
+	message.From, message.To = identity.MakeReplicaID(0, confirmer.host.Node), identity.MakeReplicaID(0, to)
+	confirmer.host.SendMessage(message)
+}
+
+// makeConfirmation returns a message with content, whose epoch is zero in a request.
+func makeConfirmation(kind MessageKind, term uint64, content readindex.Reply) *Message {
+	return &Message{
+		Kind: kind, Term: term, Nonce: content.Round.Number, Index: content.Epoch.Number,
+		senderIncarnation: rejoin.Incarnation(content.Epoch.Boot), receiverIncarnation: rejoin.Incarnation(content.Round.Boot),
+	}
+}
+
+func (message *Message) getConfirmation() readindex.Reply {
+	return readindex.Reply{
+		Round: readindex.Round{Boot: identity.BootID(message.receiverIncarnation), Number: message.Nonce},
+		Epoch: readindex.Epoch{Boot: identity.BootID(message.senderIncarnation), Number: message.Index},
+	}
+}
+
+// HandleNodeMessage processes message and returns true, unless it is addressed to a replica.
+func (host *Host) HandleNodeMessage(message *Message) bool {
+	confirmer, sender := host.confirmer, message.From.GetNode()
+	switch message.Kind {
+	case KindNodeConfirm:
+		confirmer.sendNodeMessage(sender, KindNodeConfirmReply, confirmer.AnswerNodeRequest(message.getConfirmation().Round))
+	case KindNodeConfirmReply:
+		confirmer.RecordNodeReply(confirmer.getPeer(sender), message.getConfirmation())
+		confirmer.deferAdvance()
+	default:
+		return false
+	}
+	host.RaiseFloor(message.Floor)
+	return true
+}
+
 func (replica *Replica) handleConfirm(message *Message) {
-	if replica.rejoin.IsCurrent() && replica.raft.GetTerm() <= message.Term {
-		replica.sendMessage(message.From, &Message{Kind: KindConfirmReply, Term: message.Term, Nonce: message.Nonce})
+	round := message.getConfirmation().Round
+	if reply, isConfirmed := replica.host.confirmer.AnswerShardRequest(&replica.grant, replica.getGrantState(), message.Term, round); isConfirmed {
+		replica.sendMessage(message.From, makeConfirmation(KindConfirmReply, message.Term, reply))
 	}
 }
 
 func (replica *Replica) handleConfirmReply(message *Message) {
-	if follower := replica.leadership.findFollower(message.From); follower != nil && message.Term == replica.leadership.term {
-		follower.confirmedRound = max(follower.confirmedRound, message.Nonce)
-		replica.completeRounds()
+	if follower, confirmer := replica.leadership.findFollower(message.From), replica.host.confirmer; follower != nil {
+		confirmer.RecordShardReply(follower.peer, &follower.confirmation, replica.leadership.term, message.Term, message.getConfirmation())
+		confirmer.deferAdvance()
 	}
 }
 
-// completeRounds passes on the reads of the rounds that a majority has confirmed.
-func (replica *Replica) completeRounds() {
-	leadership := replica.leadership
-	confirmation := &leadership.confirmation
-	for replica.leadership == leadership && len(confirmation.rounds) > 0 {
-		round := confirmation.rounds[0]
-		if !replica.hasQuorumOf(func(follower *follower) bool { return follower.confirmedRound >= round.number }) {
-			return
-		}
-		confirmation.rounds[0] = confirmationRound{}
-		confirmation.rounds = confirmation.rounds[1:]
-		for _, read := range round.reads {
-			replica.advanceRead(read)
-		}
-	}
+func (replica *Replica) getGrantState() readindex.ReplicaState {
+	return readindex.ReplicaState{Term: replica.raft.GetTerm(), IsCurrent: replica.rejoin.IsCurrent() && !replica.isClosed}
+}
+
+// checkGrant follows every change that can contradict the replica's grant.
+func (replica *Replica) checkGrant() {
+	replica.host.confirmer.ObserveReplica(replica.grant, replica.getGrantState())
 }
 
 func (replica *Replica) tickConfirmation(now time.Duration) {
 	confirmation := &replica.leadership.confirmation
-	if len(confirmation.rounds) > 0 {
+	if confirmation.hasRound() {
 		replica.requestTick()
+		replica.host.confirmer.deferAdvance() // A new descriptor may need no further reply.
 	}
 	if confirmation.isOverdue(now, confirmationRetryDelay) {
-		round := confirmation.rounds[0]
 		for _, follower := range replica.leadership.followers {
-			if follower.isNeighbor && follower.confirmedRound < round.number {
-				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-round.startTime)
+			if follower.isNeighbor && !follower.hasConfirmed(confirmation.first.round) {
+				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-confirmation.first.roundStartTime)
 			}
 		}
 		replica.makeAllFollowersEager()
@@ -131,11 +281,8 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 }
 
 func (replica *Replica) failUnconfirmedReads(leadership *leadership) {
-	reads := leadership.confirmation.arrived
-	for _, round := range leadership.confirmation.rounds {
-		reads = append(reads, round.reads...)
-	}
-	for _, read := range reads {
-		replica.failRead(read, replica.newNotLeaderError())
+	confirmation := &leadership.confirmation
+	for confirmation.firstWithoutRound = nil; confirmation.first != nil; {
+		replica.failRead(confirmation.popRead(), replica.newNotLeaderError())
 	}
 }

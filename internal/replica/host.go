@@ -110,6 +110,7 @@ type Host struct {
 	encoder   encoder
 	decoder   decoder
 	latencies flow.Latencies
+	confirmer *confirmer
 	// successorCounts has, for each peer, the number of led shards in which it is the first successor.
 	successorCounts map[identity.NodeID]int
 	batchingLeaders replicaQueue
@@ -166,7 +167,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: flow.NewLatencies()}
 	host.successorCounts = make(map[identity.NodeID]int)
-	host.floor = recoverFloor(options.Log)
+	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128
 	host.closeBatchesFunc = func() { host.batchingLeaders.drainReplicas((*Replica).closeBatch) }

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/replica/raft"
+	"github.com/wilvane/tidemark/internal/replica/readindex"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -85,9 +86,10 @@ type follower struct {
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
 	progressTime time.Duration
 	// liveTime is the last tick at which its node was live.
-	liveTime       time.Duration
-	confirmedRound uint64
-	isNeighbor     bool
+	liveTime     time.Duration
+	confirmation readindex.Follower
+	peer         *readindex.Peer
+	isNeighbor   bool
 	// The eager append that ended at sampleIndex, unless that is zero, was sent at sampleTime.
 	sampleIndex uint64
 	sampleTime  time.Duration
@@ -147,6 +149,7 @@ func (replica *Replica) updateFollowers() {
 			continue
 		}
 		*updated = *cmp.Or(leadership.findFollower(id), &follower{ID: id, progressTime: now, liveTime: now})
+		updated.peer = replica.host.confirmer.getPeer(id.GetNode())
 		// Raft has no erased voter, which gets no appends.
 		updated.Progress = cmp.Or(replica.raft.FindProgress(id), &raft.Progress{Member: raft.Member{ID: id}, State: raft.AwaitingSnapshot})
 		followers = append(followers, updated)
@@ -177,10 +180,8 @@ func (replica *Replica) recordFollowerResponse(message *Message) {
 func (replica *Replica) advanceLeader() {
 	leadership := replica.leadership
 	isProposalDue := leadership.isBatchDue || leadership.requestedTimestamp > replica.highestLogTimestamp
-	if isProposalDue || leadership.confirmation.isRequested() {
-		replica.chooseEagerFollowers()
-	}
 	if isProposalDue {
+		replica.chooseEagerFollowers()
 		replica.proposeBatch()
 	}
 	if replica.advanceRejoin(); replica.leadership != nil {

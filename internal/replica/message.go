@@ -14,9 +14,9 @@ type MessageKind uint8
 const (
 	// KindRaft carries Raft.
 	KindRaft MessageKind = iota + 1
-	// KindConfirm asks whether Term is still current. Nonce is the round.
+	// KindConfirm asks whether Term is still current. The receiver's incarnation and Nonce hold the readindex.Round.
 	KindConfirm
-	// KindConfirmReply repeats the Term and Nonce of a KindConfirm whose term is current.
+	// KindConfirmReply repeats a KindConfirm whose term is current. The sender's incarnation and Index hold its readindex.Epoch.
 	KindConfirmReply
 	// KindTimestampRequest asks the leader to commit an entry at or above Timestamp.
 	KindTimestampRequest
@@ -47,6 +47,10 @@ const (
 	KindErased
 	// KindCheckpointRequest asks a follower to flush its write buffer, because a split will follow.
 	KindCheckpointRequest
+	// KindNodeConfirm is a KindConfirm to a node, without a shard or a term.
+	KindNodeConfirm
+	// KindNodeConfirmReply is the KindConfirmReply to every KindNodeConfirm.
+	KindNodeConfirmReply
 	kindLimit
 )
 

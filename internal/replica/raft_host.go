@@ -20,8 +20,9 @@ func (host raftHost) GetEntryBytes(low, high uint64) int {
 	return host.replica.group.GetEntryBytes(low, high)
 }
 
-// Append stores the rejoin record atomically with Raft's state.
+// Append stores the rejoin record atomically with Raft's state. Every new term passes here before a message carries it.
 func (host raftHost) Append(entries []raft.Entry, state raft.HardState) error {
+	host.replica.checkGrant()
 	lowestTimestamp, err := host.replica.recordEntries(entries, state.CommitIndex)
 	if err != nil {
 		return err

@@ -38,6 +38,11 @@ type read struct {
 	blockingWrite   *shard.PreparedWrite
 	deadline        time.Duration
 
+	// These belong to confirmationState.
+	next           *read
+	round          uint64
+	roundStartTime time.Duration
+
 	// Either request and respond are set, or done is.
 	request *pb.Request
 	respond Responder

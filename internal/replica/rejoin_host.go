@@ -106,6 +106,7 @@ func (replica *Replica) stepRejoin(event rejoin.Event) {
 	}
 	incarnation, wasCurrent := replica.rejoin.GetIncarnation(), replica.rejoin.IsCurrent()
 	actions := replica.rejoin.Step(view, event)
+	replica.checkGrant()
 	if replica.rejoin.GetIncarnation() != incarnation {
 		replica.startRecoveryTimers(wasCurrent)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/raft"
+	"github.com/wilvane/tidemark/internal/replica/readindex"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -49,6 +50,7 @@ type Replica struct {
 	rejoin     rejoinState
 	election   electionState
 	reads      readState
+	grant      readindex.Grant
 	apply      applyState
 	checkpoint checkpointState
 	lag        lagState
@@ -120,6 +122,7 @@ func (replica *Replica) Start(incarnation rejoin.Machine, campaignDelay time.Dur
 // ended and its log writes are durable.
 func (replica *Replica) Close(onStopped func()) {
 	replica.isClosed = true
+	replica.checkGrant()
 	replica.leaderID = 0
 	replica.stopLeading()
 	replica.releaseReads()

@@ -143,7 +143,7 @@ func (replica *Replica) checkHedge() {
 		replica.host.stats.Hedges++
 		leadership.hedge.Start(now)
 		replica.makeAllFollowersEager()
-	case commitIndex < lastIndex, len(leadership.confirmation.rounds) > 0:
+	case commitIndex < lastIndex, leadership.confirmation.hasRound():
 		replica.requestHedgeCheck()
 	}
 }
@@ -159,7 +159,5 @@ func (replica *Replica) makeAllFollowersEager() {
 			replica.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
 		}
 	}
-	if len(leadership.confirmation.rounds) > 0 {
-		replica.sendConfirmation(true)
-	}
+	replica.repeatConfirmation()
 }

@@ -19,11 +19,12 @@ func (scenario *scenario) startGet() {
 	scenario.runFor(5 * time.Millisecond)
 }
 
-// delayConfirmReplies starts a latest read and withholds its KindConfirmReply messages until deliver runs.
+// delayConfirmReplies starts a latest read and withholds the replies that confirm it until deliver runs.
 func (scenario *scenario) delayConfirmReplies() (deliver func()) {
 	isConfirmReply := func(_, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
 		message, err := replica.DecodeMessage(payload)
-		return channel == transport.ChannelReplica && err == nil && message.Shard == firstShard && message.Kind == replica.KindConfirmReply
+		return channel == transport.ChannelReplica && err == nil &&
+			(message.Kind == replica.KindNodeConfirmReply || message.Shard == firstShard && message.Kind == replica.KindConfirmReply)
 	}
 	var sends []func()
 	scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {

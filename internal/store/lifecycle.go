@@ -155,7 +155,9 @@ func (store *Store) handleMessage(from identity.NodeID, payload []byte) {
 		store.options.Logger.Error("dropped an invalid replica message", "from", from, "error", err)
 		return
 	}
-	store.deliverMessage(message)
+	if !store.host.HandleNodeMessage(message) {
+		store.deliverMessage(message)
+	}
 }
 
 func (store *Store) deliverMessage(message *replica.Message) {

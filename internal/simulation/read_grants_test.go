@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+func TestOnlyTheFirstLatestReadIsConfirmedPerShard(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.putKey(1, 1)
+		scenario.runFor(time.Second)
+		require.Nil(scenario.t, scenario.tryScan())
+		scenario.dropShardMessages(firstShard)
+		require.Nil(scenario.t, scenario.tryScan())
+		scenario.world.SetFilter(nil)
+	})
+}
+
+func TestLatestReadIsNotConfirmedByARevokedGrant(t *testing.T) {
+	for name, hasRestart := range map[string]bool{"later term": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, nil, func(scenario *scenario) {
+				scenario.putKey(1, 1)
+				scenario.runFor(time.Second)
+				require.Nil(scenario.t, scenario.tryScan())
+				voters := scenario.listVoters()
+				for _, follower := range voters[1:] {
+					if hasRestart {
+						follower.kill(time.Millisecond)
+						scenario.runFor(time.Second)
+					}
+				}
+				readFromBoth := scenario.deposeLeader(voters[0])
+				scenario.world.SetFilter(func(_, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+					message, _ := replica.DecodeMessage(payload)
+					return to != voters[0].id || channel != transport.ChannelReplica || message.Kind == replica.KindNodeConfirmReply
+				})
+				scenario.world.Heal()
+				readFromBoth()
+				scenario.runFor(100 * time.Millisecond)
+				scenario.world.SetFilter(nil)
+			})
+		})
+	}
+}
