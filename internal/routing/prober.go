@@ -44,9 +44,9 @@ type suspect struct {
 	roundTime, nextRoundTime time.Duration
 	roundProbes              []*Probe
 	isWideRound, hasChange   bool
-	// ping is the unanswered probe of the node itself, and pingLatency the latency of the last one.
-	ping        *Probe
-	pingLatency time.Duration
+	// ping is the unanswered probe of the node itself. The last one ended at pingEndTime, after pingLatency.
+	ping                     *Probe
+	pingLatency, pingEndTime time.Duration
 	// slowStartTime and slowEndTime bound the series of rounds that found the node much slower than its followers.
 	slowStartTime, slowEndTime time.Duration
 	isSlow, isBypassed         bool
@@ -121,7 +121,7 @@ func (prober *Prober) findSuspect(node identity.NodeID, now time.Duration) *susp
 func (*Prober) FinishProbe(probe *Probe, route *pb.Route, isAnswered bool, now time.Duration) (needsSweep bool) {
 	state, latency := probe.suspect, now-probe.sendTime
 	if probe == state.ping {
-		if state.ping, state.pingLatency = nil, latency; !isAnswered {
+		if state.ping, state.pingLatency, state.pingEndTime = nil, latency, now; !isAnswered {
 			state.pingLatency = math.MaxInt64
 		} else if latency < StallTimeout {
 			state.recordRecovery(now)
@@ -146,9 +146,9 @@ func (*Prober) FinishProbe(probe *Probe, route *pb.Route, isAnswered bool, now t
 
 // comparePaths follows a follower's answer that the suspect leads. It reports whether a bypass begins.
 func (state *suspect) comparePaths(probe *Probe, now time.Duration) bool {
-	pingLatency := state.pingLatency
-	if state.ping != nil {
-		pingLatency = max(pingLatency, probe.sendTime-state.ping.sendTime)
+	pingLatency, measurementTime := state.pingLatency, state.pingEndTime
+	if state.ping != nil && probe.sendTime-state.ping.sendTime > pingLatency {
+		pingLatency, measurementTime = probe.sendTime-state.ping.sendTime, now
 	}
 	// A forwarded call takes two round trips.
 	if pingLatency < StallTimeout+2*(now-probe.sendTime) {
@@ -160,7 +160,7 @@ func (state *suspect) comparePaths(probe *Probe, now time.Duration) bool {
 	if !state.isSlow {
 		state.isSlow, state.slowStartTime = true, now
 	}
-	state.slowEndTime = now
+	state.slowEndTime = measurementTime
 	// By then the cluster has replaced a leader that has failed.
 	if state.isBypassed || now-state.slowStartTime < 2*StallTimeout {
 		return false
