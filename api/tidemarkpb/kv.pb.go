@@ -1592,8 +1592,7 @@ func (x *RequestBatch) GetRequests() []*Request {
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	// If set, the node is busy and takes requests at this interval, so a client may space its
-	// batches by as much.
+	// Always zero.
 	BatchIntervalMicroseconds uint32 `protobuf:"varint,2,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
 	unknownFields             protoimpl.UnknownFields
 	sizeCache                 protoimpl.SizeCache
