@@ -46,7 +46,7 @@ duration, and doubles with each term that committed nothing. Otherwise a stream 
 
 A voter could report the floor, lose its disk, and rejoin through a leader that lacks the floor, all within one poll. The rejoin is
 committed by a quorum of the others, so a member of Q has either passed on the floor or reports the rejoin. Reports have a checksum of the
-logged rejoins, and an unknown one restarts the poll. No test reaches that case.
+logged rejoins, and an unknown one restarts the poll. `TestCutoffPollsAVoterAgainAfterItsRejoin` fails without that.
 
 The 250 ms limit is measured by the caller's monotonic clock. If the caller itself is frozen, so is its call.
 
@@ -63,6 +63,9 @@ A voter used to refuse while it had an unapplied descriptor change, which only a
 intersect, so it may answer while its log is one change ahead. A commit two generations ahead leaves both changes in the log of a member
 of every old quorum, which then does not count. A parent that has yet to split also answers for its child, which has acknowledged nothing
 on that node, unless a witness verified it and another copy of the disk may have.
+
+A quorum two generations later need not intersect Q. A member of Q acknowledged that change, so whoever knows of its commit has the floor.
+That must also hold after a crash, so a checkpoint waits until the floor is durable. [A review](replication-review.md) found that it did not.
 
 ## Cost
 
@@ -101,4 +104,5 @@ follows the earliest time that the last 10 to 20 minutes imply.
 That still blocked a shard if the error lasted over 10 minutes, because IDs made by the wrong clocks were then evicted. Refusing only
 the evicted *intervals* would move the outage to the day when the true time reaches them. So the bound is kept per client, with its
 highest evicted sequence, which a new request exceeds. A shard keeps 1,024 such records of 24 bytes; beyond that the lowest raise the
-common bound. A node that starts under the wrong clocks cannot tell them from an outage, so it still ends the history early.
+common bound. A node that starts under the wrong clocks cannot tell them from an outage. It takes both for a step, whose size is the
+time by which the shard's GC threshold is overdue. The cost is that erasure resumes up to an hour later after a long outage.

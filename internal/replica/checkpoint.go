@@ -71,16 +71,19 @@ func (replica *Replica) startCheckpoint() {
 	replica.publishCheckpoint(replica.machine.BeginCheckpoint())
 }
 
+// publishCheckpoint makes the floor durable first. The end of a move may remove one of the voters that hold it,
+// so a replica must not restart with that descriptor and without the floor that came with its commit.
 func (replica *Replica) publishCheckpoint(checkpoint *shard.Checkpoint) {
 	host := replica.host
 	replica.taskCount++
-	host.Executor.Submit(env.TaskFlush, func() {
+	publish := func() {
 		err := checkpoint.Publish()
 		host.Loop.Post(func() {
 			replica.finishCheckpoint(checkpoint, err)
 			replica.finishTask()
 		})
-	})
+	}
+	host.SyncFloor(host.GetFloor(), func() { host.Executor.Submit(env.TaskFlush, publish) })
 }
 
 func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error) {
