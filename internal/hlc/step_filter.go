@@ -10,6 +10,16 @@ type StepFilter struct {
 	// While hasStepped, the physical time has disagreed with origin since stepTime.
 	hasStepped bool
 	stepTime   time.Duration
+	// startTime is when origin was first set.
+	startTime time.Duration
+}
+
+// GetAge returns for how long the filter has observed clock with a reference. It cannot see an earlier step.
+func (filter *StepFilter) GetAge(clock *Clock) time.Duration {
+	if filter.origin == 0 {
+		return 0
+	}
+	return clock.source.GetMonotonicTime() - filter.startTime
 }
 
 // GetTime returns the physical time of clock, without a forward step that is younger than delay. The
@@ -20,6 +30,9 @@ func (filter *StepFilter) GetTime(clock *Clock, delay time.Duration) Timestamp {
 		return physicalTime
 	}
 	origin := physicalTime.Add(-now)
+	if filter.origin == 0 {
+		filter.startTime = now
+	}
 	if !filter.hasStepped {
 		filter.stepTime = now
 	}

@@ -62,7 +62,29 @@ func (store *Store) getGCInterval() time.Duration {
 // getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
 // end the history. A lasting one is followed before the rows that were deleted after it are due.
 func (store *Store) getGCTime() hlc.Timestamp {
-	return store.maintenance.erasure.clockSteps.GetTime(store.options.Clock, min(store.getHistory(), 2*store.getErasureSlack(), time.Hour))
+	return store.maintenance.erasure.clockSteps.GetTime(store.options.Clock, store.getClockStepDelay())
+}
+
+func (store *Store) getClockStepDelay() time.Duration {
+	return min(store.getHistory(), 2*store.getErasureSlack(), time.Hour)
+}
+
+// limitGCTime returns the time from which a leader measures the history. A new process cannot tell an outage from
+// clocks that are ahead, so it takes the time by which the shard's GC threshold is overdue for a forward step.
+func (store *Store) limitGCTime(local *localShard, gcTime hlc.Timestamp) hlc.Timestamp {
+	erasure, state := &store.maintenance.erasure, local.replica.GetState()
+	age := erasure.clockSteps.GetAge(store.options.Clock)
+	if age >= store.getClockStepDelay() || state.GCThreshold == 0 {
+		return gcTime
+	}
+	lastTime := state.GCThreshold.Add(state.GCPolicy.GetHistory())
+	if state.AppliedTerm < local.replica.GetRoute().Term { // The log may hold a later threshold.
+		return min(gcTime, lastTime)
+	}
+	if local.maxStartTime == 0 {
+		local.maxStartTime = lastTime.Add(store.getGCInterval() - age)
+	}
+	return min(gcTime, local.maxStartTime.Add(age))
 }
 
 // getShardErasureTarget returns the watermark that a replica should reach, given its GC threshold. It
@@ -105,7 +127,7 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 		return
 	}
 	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
-	interval, threshold := store.getGCInterval(), physicalTime.Add(-state.GCPolicy.GetHistory())
+	interval, threshold := store.getGCInterval(), store.limitGCTime(local, physicalTime).Add(-state.GCPolicy.GetHistory())
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.span))
 	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || store.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2

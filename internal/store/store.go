@@ -111,6 +111,8 @@ type localShard struct {
 	// catchUpDeadline is how long the log is kept after the last snapshot that the replica sent.
 	catchUpDeadline time.Duration
 	nextGCTime      time.Duration
+	// maxStartTime is the latest start of the process that the GC threshold implied when it first led the shard, or zero.
+	maxStartTime hlc.Timestamp
 }
 
 // Open recovers the node's replicas. It blocks, and runs before the loop does.
