@@ -57,6 +57,8 @@ type parameters struct {
 	loggedChangeFaultProbability float64
 	// silencesNewShards drops the messages of every shard that a split creates, until the faults end.
 	silencesNewShards bool
+	// hasVoterWithoutEntries selects withholdEntries.
+	hasVoterWithoutEntries bool
 	// clockRate and timerSalt choose the timeouts; see scaleTimeouts. Zero keeps those of production.
 	clockRate int
 	timerSalt uint64
@@ -117,7 +119,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	if drawn.historyDuration == longHistory {
 		drawn.erasureDeadline = 6 * longHistory
 	} else {
-		drawn.waitsForErasure = random.IntN(8) == 0
+		drawn.waitsForErasure = random.IntN(8) == 0 || drawn.waitsForErasure
 	}
 	if options.Faults != nil {
 		drawn.faults = options.Faults

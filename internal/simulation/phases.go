@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -42,6 +43,10 @@ func (cluster *cluster) prepareFinalDamage() {
 			machine.backup = machine.copyDisk()
 		}
 	})
+	if cluster.hasVoterWithoutEntries {
+		cluster.withholdEntries(drawElement(random, cluster.machines[:founderCount]...))
+		return
+	}
 	if random.IntN(2) == 0 {
 		return
 	}
@@ -59,6 +64,24 @@ func (cluster *cluster) prepareFinalDamage() {
 			}))
 	})
 	cluster.world.Schedule(duration-restartLead, func() { lagging.stopRandomly(0) })
+}
+
+// withholdEntries drops the entries that are sent to target until the faults end, and restarts it once. It is then admitted,
+// but not verified. Some of its other messages arrive up to 2 s after the faults end, when their senders may be lost.
+func (cluster *cluster) withholdEntries(target *machine) {
+	random, duration := cluster.random, cluster.loadDuration
+	cluster.scheduleEnd(duration, cluster.world.AddInterceptor(
+		func(_, to identity.NodeID, channel transport.Channel, payload []byte) (delay time.Duration, isDropped bool) {
+			if to != target.id || channel != transport.ChannelReplica {
+				return 0, false
+			}
+			if random.IntN(4) == 0 {
+				delay = cluster.faultsEnd - cluster.getTime() + drawDuration(random, 10*time.Millisecond, 2*time.Second)
+			}
+			_, appendTerm, _ := replica.InspectAppend(payload)
+			return delay, appendTerm != 0
+		}))
+	cluster.world.Schedule(drawDuration(random, duration/4, duration*3/4), func() { target.stopRandomly(0) })
 }
 
 // scheduleRepeated runs callback at random intervals, until the faults end.

@@ -20,6 +20,8 @@ var profiles = []profile{
 	{"mixed", 18, func(*parameters, *rand.Rand) {}},
 	{"dense", 7, configureDenseFaults},
 	{"final-damage", 12, configureFinalDamage},
+	{"lost-leaders", 2, configureLostLeaders},
+	{"late-restores", 1, configureLateRestores},
 	{"rollbacks", 8, configureRollbacks},
 	{"elections", 10, configureElections},
 	{"splits", 7, configureSplits},
@@ -99,6 +101,21 @@ func configureFinalDamage(drawn *parameters, random *rand.Rand) {
 		drawn.warmUpDuration = time.Second
 		drawn.machineCount, drawn.actions, drawn.loggedChangeFaultProbability = drawElement(random, 6, 7), []action{actionMove}, 0.2
 	}
+}
+
+// configureLostLeaders makes a shard depend on a restarted voter that has missed a move, and still hears its lost leader.
+func configureLostLeaders(drawn *parameters, random *rand.Rand) {
+	drawn.drawIntervals(random, time.Second, 2*time.Second)
+	drawn.faults = drawElement(random, nil, nil, []Fault{FaultDelayedMessages}, []Fault{FaultKill})
+	drawn.machineCount, drawn.actions, drawn.warmUpDuration = drawElement(random, 6, 7), []action{actionMove}, time.Second
+	drawn.damagesFinalDisks, drawn.hasVoterWithoutEntries = true, true
+}
+
+// configureLateRestores ends every run with an erasure, and then a disk from before it.
+func configureLateRestores(drawn *parameters, random *rand.Rand) {
+	configureDenseFaults(drawn, random)
+	drawn.removeFaults(Fault.damagesDisk)
+	drawn.historyDuration, drawn.waitsForErasure = 100*time.Millisecond, true
 }
 
 // configureRollbacks returns disks to recent copies during elections, while old messages are in flight.

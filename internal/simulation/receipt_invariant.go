@@ -109,7 +109,9 @@ func (cluster *cluster) prepareLateRestore() (restore func()) {
 		cluster.counts["disks restored after an erasure"]++
 		target.kill(time.Millisecond)
 		target.disk, target.isRolledBack, cluster.damaged[target.id] = backup, true, true
-		cluster.runFor(drawDuration(cluster.random, 2*time.Millisecond, 2*time.Second))
+		stopsAtReport := cluster.random.IntN(2) == 0
+		cluster.runUntil(func() bool { return stopsAtReport && cluster.observed.isReportedDisk[backup] },
+			drawDuration(cluster.random, 2*time.Millisecond, 2*time.Second))
 		downtime := drawElement(cluster.random, time.Second, 6*time.Second)
 		target.kill(downtime)
 		cluster.runFor(downtime)
