@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -16,9 +17,6 @@ const (
 	readTimeout = 2 * time.Second
 	// maxReadCount bounds the reads that wait or run on a node.
 	maxReadCount = 20_000
-	// readsPerTask is how many small reads share a task. A long scan has its own.
-	readsPerTask     = 32
-	maxSmallScanRows = 200
 )
 
 // read is a request that waits until the replica's state is final for its span and timestamp.
@@ -49,6 +47,9 @@ type read struct {
 	done    func(*pb.Error)
 }
 
+// unusedReads holds zeroed reads.
+var unusedReads = sync.Pool{New: func() any { return new(read) }}
+
 type readState struct {
 	waiting []*read
 	// requestedTimestamp is the highest timestamp that this replica has asked its leader for.
@@ -58,7 +59,9 @@ type readState struct {
 // Read serves a get or scan that lies in span. The caller has bounded timestamp, which the shard
 // will reach. respond runs on any goroutine.
 func (replica *Replica) Read(request *pb.Request, span keyspan.Span, timestamp hlc.Timestamp, respond Responder) {
-	replica.startRead(&read{request: request, span: span, timestamp: timestamp, respond: respond})
+	read := unusedReads.Get().(*read)
+	read.request, read.span, read.timestamp, read.respond = request, span, timestamp, respond
+	replica.startRead(read)
 }
 
 // WaitUntilReadable calls done, on the loop, once the state is final for span at timestamp. If
@@ -229,56 +232,4 @@ func (replica *Replica) handleTimestampRequest(message *Message) {
 	replica.leadership.isUrgent = true
 	replica.requestTimestamp(message.Timestamp)
 	replica.sendHeartbeat(message.From)
-}
-
-// submitReads hands the cycle's runnable reads to the executor.
-func (host *Host) submitReads() {
-	reads := host.readyReads
-	host.readyReads = make([]*read, 0, len(reads))
-	for len(reads) > 0 {
-		count := 1
-		for count < min(len(reads), readsPerTask) && reads[0].isSmall() && reads[count].isSmall() {
-			count++
-		}
-		batch := reads[:count]
-		reads = reads[count:]
-		host.readCount -= count
-		host.runningReadCount.Add(int64(count))
-		host.Executor.Submit(env.TaskRead, func() {
-			for _, read := range batch {
-				read.respond(read.execute())
-			}
-			host.runningReadCount.Add(-int64(len(batch)))
-		})
-	}
-}
-
-func (read *read) isSmall() bool {
-	scan := read.request.Scan
-	return scan == nil || (scan.Limit > 0 && scan.Limit <= maxSmallScanRows)
-}
-
-// execute runs off the loop.
-func (read *read) execute() *pb.Response {
-	var response *pb.Response
-	var err error
-	replica := read.replica
-	// A latest read may use any later final state. At its old timestamp, a scan of the newest rows would
-	// step over all that were written while it was queued, which lengthens the queue further.
-	if state := replica.machine.GetState(); read.index != 0 && state.FindBlockingWrite(read.span, state.HighestTimestamp) == nil {
-		read.timestamp = max(read.timestamp, state.HighestTimestamp)
-	}
-	if get := read.request.Get; get != nil {
-		response, err = replica.machine.Get(get.Key, read.timestamp)
-	} else {
-		response, err = replica.machine.Scan(read.request.Scan, read.timestamp)
-	}
-	if err != nil {
-		replica.host.Loop.Post(func() { replica.host.Listener.OnStorageError(replica, err) })
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d on node %d failed to read: %v", replica.shardID, replica.host.Node, err)}
-	}
-	if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
-		response.Error.Routes = []*pb.Route{{Shard: replica.machine.GetState().Descriptor}}
-	}
-	return response
 }

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// A read runs in the first of these that can answer it, so that it waits for no other read's disk access:
+//  1. The loop, if the read is small and its blocks are cached.
+//  2. A task that it shares, if the kernel has cached them. That attempt starts the disk reads that it lacks.
+//  3. A task of its own.
+const (
+	// maxLoopReadTime is how long the loop reads in one pass. Beyond it, workers add cores.
+	maxLoopReadTime  = 500 * time.Microsecond
+	readsPerTask     = 32
+	maxSmallScanRows = 200
+)
+
+// submitReads runs the cycle's runnable reads, or hands them to the executor.
+func (host *Host) submitReads() {
+	var batch []*read
+	deadline := host.Loop.GetMonotonicTime() + maxLoopReadTime
+	// A response may add a read.
+	for index := 0; index < len(host.readyReads); index++ {
+		read := host.readyReads[index]
+		if host.readCount--; read.isSmall() && host.Loop.GetMonotonicTime() < deadline && read.tryRespond(lsm.ReadCached) {
+			continue
+		}
+		if host.runningReadCount.Add(1); !read.isSmall() {
+			host.submitBlockingRead(read)
+		} else if batch = append(batch, read); len(batch) == readsPerTask {
+			host.submitReadBatch(batch)
+			batch = nil
+		}
+	}
+	if host.readyReads = slices.Delete(host.readyReads, 0, len(host.readyReads)); len(batch) > 0 {
+		host.submitReadBatch(batch)
+	}
+}
+
+func (host *Host) submitReadBatch(batch []*read) {
+	if len(batch) == 1 {
+		host.submitBlockingRead(batch[0])
+		return
+	}
+	host.Executor.Submit(env.TaskRead, func() {
+		for _, read := range batch {
+			if read.tryRespond(lsm.ReadNonBlocking) {
+				host.runningReadCount.Add(-1)
+			} else {
+				host.submitBlockingRead(read)
+			}
+		}
+	})
+}
+
+func (host *Host) submitBlockingRead(read *read) {
+	host.Executor.Submit(env.TaskRead, func() {
+		read.tryRespond(lsm.ReadBlocking)
+		host.runningReadCount.Add(-1)
+	})
+}
+
+func (read *read) isSmall() bool {
+	scan := read.request.Scan
+	return scan == nil || (scan.Limit > 0 && scan.Limit <= maxSmallScanRows)
+}
+
+// tryRespond answers and recycles read, and returns true, unless mode does not permit that. It may run off the loop.
+func (read *read) tryRespond(mode lsm.ReadMode) bool {
+	response, err := read.execute(mode)
+	switch replica := read.replica; {
+	case errors.Is(err, lsm.ErrWouldBlock):
+		return false
+	case err != nil:
+		replica.host.Loop.Post(func() { replica.host.Listener.OnStorageError(replica, err) })
+		response = &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d on node %d failed to read: %v",
+			replica.shardID, replica.host.Node, err)}
+	case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD:
+		response.Error.Routes = []*pb.Route{{Shard: replica.machine.GetState().Descriptor}}
+	}
+	read.respond(response)
+	recycleRead(read)
+	return true
+}
+
+func recycleRead(finished *read) {
+	*finished = read{}
+	unusedReads.Put(finished)
+}
+
+func (read *read) execute(mode lsm.ReadMode) (*pb.Response, error) {
+	machine := read.replica.machine
+	// A latest read may use any later final state. At its old timestamp, a scan of the newest rows would
+	// step over all that were written while it was queued, which lengthens the queue further.
+	if state := machine.GetState(); read.index != 0 && state.FindBlockingWrite(read.span, state.HighestTimestamp) == nil {
+		read.timestamp = max(read.timestamp, state.HighestTimestamp)
+	}
+	if get := read.request.Get; get != nil {
+		return machine.TryGet(get.Key, read.timestamp, mode)
+	}
+	return machine.TryScan(read.request.Scan, read.timestamp, mode)
+}
