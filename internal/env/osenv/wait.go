@@ -15,7 +15,7 @@ const (
 
 // dedicationPlanner decides whether the loop keeps its processor while it waits. That hides the wait from the
 // Go scheduler, which would otherwise switch threads several times per cycle. A loop that is idle, or whose
-// cycles mostly wake other goroutines, waits in the scheduler instead. See journal/event-loop.md.
+// unpaced cycles mostly wake other goroutines, waits in the scheduler instead. See journal/event-loop.md.
 type dedicationPlanner struct {
 	windowEndTime          time.Duration
 	cycleCount, yieldCount int
@@ -39,7 +39,7 @@ func (loop *Loop) RequestYield() { loop.mustYield.Store(true) }
 // waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
 	mustYield := loop.mustYield.Swap(false)
-	loop.dedication.recordCycle(loop.cycleStartTime, mustYield)
+	loop.dedication.recordCycle(loop.cycleStartTime, mustYield && !loop.pacer.isPaced())
 	isPaced, isDedicated := loop.pacer.isPaced(), loop.dedication.isDedicated
 	if isPaced || isDedicated {
 		loop.poller.detachFromRuntime()
