@@ -116,6 +116,8 @@ type File interface {
 	TryReadAt(destination []byte, offset int64) bool
 	// ReadOnceAt is ReadAt for data that should not displace other data from the page cache.
 	ReadOnceAt(destination []byte, offset int64) (int, error)
+	// EvictPages removes the pages before endOffset from the page cache, unless they are dirty. It may do nothing.
+	EvictPages(endOffset int64)
 	// DisableReadahead limits this handle's disk reads to the ranges that it requests.
 	DisableReadahead()
 	// StartReadahead asks the disk for a range that ReadAt will soon need. It may do nothing.

@@ -217,12 +217,16 @@ func (compaction *Compaction) mergeTables() error {
 	if len(others)+len(compaction.inputs)+len(compaction.cleanTables) != len(base.tables) {
 		return nil
 	}
+	builder.bypassesPageCache = areMostlyUncached(input.tables)
 	outputs, err := builder.buildTable(openGarbageFilter(input, others), compaction.isCancelled)
 	if err != nil {
 		return err
 	}
 	for _, live := range outputs {
 		engine.compactedBytes.Add(live.file.FileBytes)
+		if err := compaction.warmOutput(live.file, input.tables, containsFile(compaction.inputs, base.tables[0].file)); err != nil {
+			return err
+		}
 	}
 	return compaction.commitTables(outputs, base.gcThreshold, others)
 }

@@ -168,7 +168,8 @@ type tableBuilder struct {
 	// erasedThrough is the watermark of the entries' source.
 	erasedThrough hlc.Timestamp
 	// isLongLived is set if the table is unlikely to be rewritten soon.
-	isLongLived bool
+	isLongLived       bool
+	bypassesPageCache bool
 	// pace may be nil.
 	pace func(byteCount int)
 
@@ -195,7 +196,7 @@ func (builder *tableBuilder) addEntry(entry *table.Entry) (err error) {
 		if err != nil {
 			return err
 		}
-		builder.writer.AfterWrite = builder.pace
+		builder.writer.AfterWrite, builder.writer.BypassesPageCache = builder.pace, builder.bypassesPageCache
 	}
 	return builder.writer.Add(entry)
 }

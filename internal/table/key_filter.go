@@ -71,7 +71,10 @@ func (table *Table) LoadFilter(key []byte, mode ReadMode) error {
 	if !table.HasFilterBlocks() || mode == ReadCached {
 		return nil
 	}
-	index := table.findFilter(key)
+	return table.loadFilterBlock(table.findFilter(key), mode)
+}
+
+func (table *Table) loadFilterBlock(index int, mode ReadMode) error {
 	slot, handle := &table.filters.children[index], table.filters.getChildHandle(index)
 	if slot.Load() != nil || !table.store.metadataCache.acceptsSize(2*handle.length+blockOverheadBytes) {
 		return nil

@@ -49,6 +49,8 @@ type Writer struct {
 
 	// AfterWrite, if set, runs after each large write to the file, and may block.
 	AfterWrite func(byteCount int)
+	// BypassesPageCache removes all but the end of the file from the page cache, as it reaches the disk.
+	BypassesPageCache bool
 
 	writtenBytes int64
 	err          error
@@ -156,7 +158,10 @@ func (writer *Writer) writePending() {
 	if writer.err == nil {
 		_, err := writer.file.WriteAt(writer.pending[:count], writer.writtenBytes)
 		if err == nil && count >= writeBufferBytes {
-			if err = writer.file.StartWriteback(); writer.AfterWrite != nil {
+			if err = writer.file.StartWriteback(); writer.BypassesPageCache {
+				writer.file.EvictPages(writer.writtenBytes)
+			}
+			if writer.AfterWrite != nil {
 				writer.AfterWrite(count)
 			}
 		}

@@ -183,6 +183,9 @@ func (*file) StartWriteback() error { return nil }
 // StartReadahead does nothing.
 func (*file) StartReadahead(int64, int64) {}
 
+// EvictPages does nothing.
+func (*file) EvictPages(int64) {}
+
 // DisableReadahead does nothing.
 func (*file) DisableReadahead() {}
 

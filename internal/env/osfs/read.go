@@ -26,3 +26,10 @@ func (handle file) ReadOnceAt(destination []byte, offset int64) (int, error) {
 func (handle file) DisableReadahead() {
 	_ = unix.Fadvise(int(handle.Fd()), 0, 0, unix.FADV_RANDOM) // It is only advice.
 }
+
+// EvictPages implements env.File.
+func (handle file) EvictPages(endOffset int64) {
+	if endOffset > 0 { // A length of zero means the whole file.
+		_ = unix.Fadvise(int(handle.Fd()), 0, endOffset, unix.FADV_DONTNEED)
+	}
+}
