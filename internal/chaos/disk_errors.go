@@ -53,8 +53,8 @@ func runFailedSync(harness *Harness) {
 	config := harness.NewClusterConfig()
 	config.LosesUnsyncedWrites = true
 	harness.StartClusterWithLoad(config)
-	window := harness.Runner.StartWindow()
 	for _, nodes := range [][]*local.Node{{harness.FindHottestLeader()}, harness.Cluster.Nodes} {
+		window := harness.Runner.StartWindow()
 		harness.PrintProgress("failing the syncs of %d nodes", len(nodes))
 		harness.ExpectExit(nodes...)
 		for _, node := range nodes {
@@ -78,8 +78,12 @@ func runFailedSync(harness *Harness) {
 		harness.KillNodes(nodes...)
 		harness.RestoreCluster()
 		harness.Sleep(selectSize(harness, 2*time.Second, 200*time.Millisecond))
+		if len(nodes) == 1 {
+			harness.ExpectNoErrors(window.Stop())
+		} else {
+			harness.ExpectOnlyCutoffTimeouts(window.Stop())
+		}
 	}
-	harness.ExpectNoErrors(window.Stop())
 }
 
 // corruptFiles flips a bit every strideBytes in the node's files that match pattern.

@@ -180,7 +180,15 @@ func (harness *Harness) MeasureLoad(duration time.Duration) workload.Measurement
 
 // ExpectNoErrors fails the run if a call in measurement failed or, except in a short run, if it has no rows.
 func (harness *Harness) ExpectNoErrors(measurement workload.Measurement) {
-	if measurement.ErrorCount > 0 {
+	if measurement.CutoffTimeoutCount > 0 {
+		harness.ExpectTimedAtMost("cutoff_timeout_count", float64(measurement.CutoffTimeoutCount), 0)
+	}
+	harness.ExpectOnlyCutoffTimeouts(measurement)
+}
+
+// ExpectOnlyCutoffTimeouts is ExpectNoErrors for a window in which a shard lacks a quorum, so that its purges must be refused.
+func (harness *Harness) ExpectOnlyCutoffTimeouts(measurement workload.Measurement) {
+	if measurement.ErrorCount > measurement.CutoffTimeoutCount {
 		harness.ReportFailure("%d calls failed; the last error is: %s", measurement.ErrorCount, measurement.LastError)
 	} else if measurement.RowCount == 0 && !harness.IsShort {
 		harness.ReportFailure("no row was acknowledged in a window of %.1f s", measurement.Seconds)

@@ -40,5 +40,5 @@ func runKillAll(harness *Harness) {
 		harness.ExpectAtLeast(fmt.Sprintf("reread_%d_row_count", round), float64(rowCount), 1)
 	}
 	harness.Runner.StopLoad()
-	harness.ExpectNoErrors(window.Stop())
+	harness.ExpectOnlyCutoffTimeouts(window.Stop())
 }

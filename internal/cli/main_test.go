@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"os"
 	"strings"
 	"testing"
 
@@ -12,7 +13,13 @@ import (
 	"github.com/wilvane/tidemark/internal/local/localtest"
 )
 
-func TestMain(m *testing.M) { localtest.RunMain(m, Run) }
+func TestMain(m *testing.M) {
+	// The default would make every purge a timed test. The tests of that limit pass the flag.
+	if err := os.Setenv("TIDEMARK_CUTOFF_TIMEOUT", "20s"); err != nil {
+		panic(err)
+	}
+	localtest.RunMain(m, Run)
+}
 
 // commandResult is the outcome of one command line.
 type commandResult struct {

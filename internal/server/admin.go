@@ -232,6 +232,10 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	if server.authorizer != nil && !server.node.Access.IsConfirmed() {
 		status.IsReady = false
 	}
+	if len(status.Replicas) > 0 && !server.clock.HasReference() {
+		// The node would refuse writes as a leader.
+		status.IsReady = false
+	}
 	if len(status.Replicas) == 0 && !server.node.Directory.IsSynced() {
 		// The node would not know where to forward requests.
 		status.IsReady = false
