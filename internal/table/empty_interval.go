@@ -37,7 +37,8 @@ func (intervals *EmptyIntervals) FindInterval(readTimestamp hlc.Timestamp) (_ Em
 
 // ContainsTimestamp reports whether FindInterval succeeds.
 func (intervals *EmptyIntervals) ContainsTimestamp(readTimestamp hlc.Timestamp) bool {
-	return intervals.lastFrom != 0 && intervals.lastFrom <= readTimestamp || readTimestamp < intervals.firstUntil || intervals.middle.ContainsTimestamp(readTimestamp)
+	return intervals.lastFrom != 0 && intervals.lastFrom <= readTimestamp || readTimestamp < intervals.firstUntil ||
+		intervals.middle.ContainsTimestamp(readTimestamp)
 }
 
 // AddInterval replaces the interval of the same kind.
