@@ -13,7 +13,7 @@ import (
 
 const (
 	// unrankedRank follows the ranks that a leader assigns. ineligibleRank is added on a node that should not lead.
-	unrankedRank, ineligibleRank = 4, 8
+	unrankedRank, ineligibleRank = 4, 5
 	// leaderQueryInterval bounds how often a follower asks whether its leader still leads.
 	leaderQueryInterval = 200 * time.Millisecond
 )
@@ -32,8 +32,6 @@ type electionState struct {
 	nextQueryTime time.Duration
 	// leaderChangeTime is when the replica started, or last had a leader.
 	leaderChangeTime time.Duration
-	// termStartTime is when the replica entered its term.
-	termStartTime time.Duration
 	// watchedLeader is the node that watchLeader watches, or zero.
 	watchedLeader identity.NodeID
 }

@@ -111,11 +111,11 @@ type Host struct {
 	decoder   decoder
 	latencies flow.Latencies
 	confirmer *confirmer
-	// successorCounts has, for each peer, the number of led shards in which it is the first successor.
-	successorCounts map[identity.NodeID]int
-	batchingLeaders replicaQueue
-	lazyLeaders     replicaQueue
-	backlog         flow.BacklogLimiter
+	// leadersBySuccessor has, for each peer, the leaders whose first successor it is.
+	leadersBySuccessor map[identity.NodeID][]*Replica
+	batchingLeaders    replicaQueue
+	lazyLeaders        replicaQueue
+	backlog            flow.BacklogLimiter
 	// throttledLeaders wait for the backlog's limit.
 	throttledLeaders  replicaQueue
 	deferringReplicas [deferralPhaseCount]replicaQueue
@@ -166,7 +166,7 @@ func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 // NewHost returns a host with no replicas.
 func NewHost(options HostOptions) *Host {
 	host := &Host{HostOptions: options, latencies: flow.NewLatencies()}
-	host.successorCounts = make(map[identity.NodeID]int)
+	host.leadersBySuccessor = make(map[identity.NodeID][]*Replica)
 	host.floor, host.confirmer = recoverFloor(options.Log), newConfirmer(host)
 	host.changedReplicas.membershipBit, host.applyingReplicas.membershipBit, host.tickingReplicas.membershipBit = 1, 2, 4
 	host.throttledLeaders.membershipBit, host.lazyLeaders.membershipBit, host.batchingLeaders.membershipBit = 8, 16, 128

@@ -61,7 +61,7 @@ type leadership struct {
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
-	// firstSuccessor is counted in Host.successorCounts, unless it is zero.
+	// firstSuccessor is the key of this replica in Host.leadersBySuccessor, unless it is zero.
 	firstSuccessor identity.NodeID
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
 	tickCommitIndex uint64
@@ -81,7 +81,7 @@ type follower struct {
 	isVerified  bool
 	isDiskFull  bool
 	isLagging   bool
-	// needsHeartbeat is true until it responds after a change of its liveness.
+	// needsHeartbeat is true until it responds after a change of its liveness or rank.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
 	progressTime time.Duration
@@ -112,8 +112,6 @@ func (replica *Replica) startLeading() {
 	replica.logger.Debug("became leader", "term", replica.raft.GetTerm())
 	now := replica.host.Loop.GetMonotonicTime()
 	replica.leadership = &leadership{term: replica.raft.GetTerm(), isUrgent: true, commitTime: now}
-	// The next election would be as slow as this one, so the shard serves for longer than that first.
-	replica.leadership.nextTransferTime = now + 3*(now-replica.election.termStartTime)
 	replica.updateFollowers()
 	replica.markChanged()
 	replica.stepRejoin(rejoin.LeadershipStarted{})
@@ -127,6 +125,7 @@ func (replica *Replica) stopLeading() {
 	}
 	replica.leadership, replica.election.rank = nil, unrankedRank
 	replica.releaseSuccessor(leadership)
+	replica.host.balanceSuccessors(leadership)
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
 	if replica.raft.GetTerm() == leadership.term {
 		replica.broadcastMessage(Message{Kind: KindNotLeader, Term: leadership.term})
@@ -278,7 +277,7 @@ func (replica *Replica) tickQuorum(now time.Duration) {
 	case replica.raft.GetTransferTarget() != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
 	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):
 		return
-	case replica.hasQuorumOf(func(follower *follower) bool { return follower.isVerified && replica.isLive(follower.ID) }):
+	case replica.hasQuorumOf(replica.canVote):
 		interval = max(interval, busyQuorumTickInterval)
 		// A response may show that a later term has begun.
 		for _, follower := range leadership.followers {
@@ -297,6 +296,10 @@ func (replica *Replica) tickQuorum(now time.Duration) {
 		}
 	}
 	replica.observeRaft()
+}
+
+func (replica *Replica) canVote(follower *follower) bool {
+	return follower.isVerified && replica.isLive(follower.ID)
 }
 
 func (replica *Replica) isLive(id identity.ReplicaID) bool {

@@ -76,9 +76,6 @@ func (replica *Replica) observeRaft() {
 	replica.markChanged()
 	term, role := replica.raft.GetTerm(), replica.raft.GetRole()
 	if (term != replica.observedTerm || role != replica.observedRole || replica.raft.GetLeader() != replica.leaderID) && !replica.isClosed {
-		if term != replica.observedTerm {
-			replica.election.termStartTime = replica.host.Loop.GetMonotonicTime()
-		}
 		replica.observedTerm, replica.observedRole = term, role
 		replica.handleLeaderChange()
 	}

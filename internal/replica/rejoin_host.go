@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -261,10 +262,20 @@ func (replica *Replica) recordRejoins(entry raft.Entry) error {
 	return err
 }
 
+// handleTermRequest hands the leadership over. If no follower qualifies, the leader stands for the next term itself.
 func (replica *Replica) handleTermRequest(message *Message) {
-	if follower := replica.leadership.findFollower(message.From); follower != nil && replica.leadership.term <= message.Term {
-		replica.host.stats.TermRequests++
-		follower.isVerified = false
+	leadership := replica.leadership
+	sender := leadership.findFollower(message.From)
+	if sender == nil || leadership.term > message.Term {
+		return
+	}
+	replica.host.stats.TermRequests++
+	sender.isVerified = false
+	if slices.ContainsFunc(leadership.followers, replica.canSucceed) {
 		replica.requestTransfer()
+	} else if replica.rejoin.IsCurrent() && replica.hasQuorumOf(replica.canVote) {
+		replica.raft.StepDown()
+		replica.raft.ForceElection(leadership.term + 1)
+		replica.observeRaft()
 	}
 }

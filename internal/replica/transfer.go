@@ -1,14 +1,9 @@
 package replica
 
 import (
-	"cmp"
-	"math"
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
-	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // TransferLeadership starts to hand the leadership to the replica on node, or to the best
@@ -84,35 +79,4 @@ func (replica *Replica) transferIfIneligible() {
 // writes until the transfer times out, so a node that has just begun to drain accepts it.
 func (replica *Replica) acceptsTransfer() bool {
 	return replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining == 0
-}
-
-// rankSuccessors orders the followers for the election after a failure. The neighbors come first, because the others
-// may lack entries. The first is the one that is first in fewer of this node's shards, which spreads their load.
-func (replica *Replica) rankSuccessors() {
-	leadership, counts := replica.leadership, replica.host.successorCounts
-	replica.releaseSuccessor(leadership)
-	getClass := func(follower *follower) int {
-		switch {
-		case follower.Sets == raft.Learner:
-			return math.MaxInt
-		case !follower.isNeighbor:
-			return math.MaxInt - 1
-		}
-		return counts[follower.ID.GetNode()]
-	}
-	for rank, follower := range slices.SortedStableFunc(slices.Values(leadership.followers), func(left, right *follower) int {
-		return cmp.Compare(getClass(left), getClass(right))
-	}) {
-		if follower.rank = rank; rank == 0 && replica.shardID != identity.DirectoryShardID {
-			leadership.firstSuccessor = follower.ID.GetNode()
-			counts[leadership.firstSuccessor]++
-		}
-	}
-}
-
-func (replica *Replica) releaseSuccessor(leadership *leadership) {
-	if leadership.firstSuccessor != 0 {
-		replica.host.successorCounts[leadership.firstSuccessor]--
-		leadership.firstSuccessor = 0
-	}
 }

@@ -1,7 +1,7 @@
 // Package election decides when a replica without a leader campaigns. No safety property depends on it.
 //
 // A leader tells each follower its rank in the order of succession. When the leader fails, a follower's first timer
-// is its rank times one interval. At that and each later timer, a candidate repeats its requests, and any other
+// is its rank times four intervals. At that and each later timer, a candidate repeats its requests, and any other
 // voter campaigns unless it is giving a candidate time to finish. A PreVote changes no state, so the timers
 // are frequent and need no reaction to lost messages or returning nodes. See journal/elections.md.
 //
@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// The interval between two timers is at least minInterval and two round trips. It grows with the time without a
+	// The interval between two timers is at least minInterval and one round trip. It grows with the time without a
 	// leader, up to maxInterval.
-	minInterval = 10 * time.Millisecond
+	minInterval = 5 * time.Millisecond
 	maxInterval = 400 * time.Millisecond
 	// baseTimeout is the least time that each phase of a campaign gets.
 	baseTimeout = 100 * time.Millisecond
@@ -40,9 +40,10 @@ func IsPreferred(shard identity.ShardID, left, right identity.ReplicaID) bool {
 	return computeHash(left) < computeHash(right)
 }
 
-// ComputeDelay returns the first timer of the successor with rank. Each one has time to hear from the previous.
+// ComputeDelay returns the first timer of the successor with rank. The previous one has time to repeat its
+// request, which the voters ignore until they have noticed the failure too.
 func ComputeDelay(rank int, roundTrip time.Duration) time.Duration {
-	return time.Duration(rank) * min(max(minInterval, 2*roundTrip), maxInterval)
+	return time.Duration(rank) * min(4*max(minInterval, roundTrip), maxInterval)
 }
 
 // Action is what a replica does at a timer.
@@ -104,7 +105,7 @@ func (schedule *Schedule) Yield(candidate identity.ReplicaID, term uint64, isVot
 
 // HandleTimer returns what to do now, and the delay of the next timer.
 func (schedule *Schedule) HandleTimer(view View) (Action, time.Duration) {
-	interval := max(ComputeDelay(1, view.RoundTrip), min((view.Now-schedule.startTime)/8, maxInterval))
+	interval := min(max(minInterval, view.RoundTrip, (view.Now-schedule.startTime)/8), maxInterval)
 	delay := interval + time.Duration(view.Jitter*float64(interval))
 	hasTime := view.Now-schedule.phaseTime < ScaleTimeout(baseTimeout, view.FailedTermCount, max(view.RoundTrip, view.SyncDuration))
 	switch {

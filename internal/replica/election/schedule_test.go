@@ -52,7 +52,7 @@ func TestEachPhaseOfATermGetsOneTimeout(t *testing.T) {
 func TestTimersBackOffToABound(t *testing.T) {
 	for view, expected := range map[View]time.Duration{
 		{}:                                 minInterval,
-		{RoundTrip: 30 * time.Millisecond}: 60 * time.Millisecond,
+		{RoundTrip: 30 * time.Millisecond}: 30 * time.Millisecond,
 		{Now: 800 * time.Millisecond}:      100 * time.Millisecond,
 		{Now: time.Hour, Jitter: 0.5}:      maxInterval * 3 / 2,
 	} {

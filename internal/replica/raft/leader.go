@@ -52,13 +52,16 @@ func (node *Node) SendHeartbeat(follower *Progress) {
 	}
 }
 
+// StepDown ends the leadership or campaign, and keeps the term.
+func (node *Node) StepDown() { node.becomeFollower(node.state.Term, 0) }
+
 // CheckQuorum makes a leader step down unless a quorum has responded since the previous call, or its election.
 func (node *Node) CheckQuorum() {
 	if node.role != Leader {
 		return
 	}
 	if !node.hasQuorum(func(member *Progress) bool { return member.isActive || member.ID == node.id }) {
-		node.becomeFollower(node.state.Term, 0)
+		node.StepDown()
 	}
 	for index := range node.members {
 		node.members[index].isActive = false
