@@ -69,12 +69,13 @@ func (system *faultyFS) wrapFile(path string, open func(string) (env.File, error
 	if err != nil {
 		return nil, err
 	}
+	direct, _ := file.(env.DirectFile)
 	file = limitedFile{file, system}
 	if system.faults.BuffersWrites.Load() {
 		writes, _ := system.unsynced.LoadOrStore(path, &unsyncedWrites{})
 		file = &bufferedFile{file, writes.(*unsyncedWrites)}
 	}
-	return faultyFile{file, system, filepath.Dir(path)}, nil
+	return faultyFile{file, direct, system, filepath.Dir(path)}, nil
 }
 
 func (system *faultyFS) Create(path string) (env.File, error) {
@@ -137,6 +138,8 @@ func measureDirectory(directory string) (byteCount int64) {
 
 type faultyFile struct {
 	env.File
+	// direct is the innermost file, or nil.
+	direct    env.DirectFile
 	system    *faultyFS
 	directory string
 }
@@ -157,6 +160,16 @@ func (file faultyFile) Sync() error {
 		killProcess()
 	}
 	return err
+}
+
+// StartDirectWrite has the faults of WriteAt and Sync. It leaves to them a write that may fail, or be followed by a crash.
+func (file faultyFile) StartDirectWrite(data []byte, offset int64, done func(error)) bool {
+	system := file.system
+	if file.direct == nil || system.faults.CapacityBytes.Load() > 0 || system.faults.CrashPurgeStep.Load() != 0 ||
+		system.beginChange(operationWrite, file.directory) != nil || system.beginChange(operationSync, file.directory) != nil {
+		return false
+	}
+	return file.direct.StartDirectWrite(data, offset, done)
 }
 
 func (file faultyFile) Truncate(size int64) error {

@@ -29,13 +29,7 @@ func (group *Group) GetEntries(low, high uint64, maxBytes int) ([]raft.Entry, er
 	if low <= group.baseIndex || low > high || high > group.GetLastIndex()+1 {
 		return nil, fmt.Errorf("the log of shard %d holds (%d, %d], not [%d, %d)", group.key.ShardID, group.baseIndex, group.GetLastIndex(), low, high)
 	}
-	start := int(low - group.baseIndex - 1)
-	end, size := start, 0
-	for ; end < start+int(high-low); end++ {
-		if size += int(group.slots[end].length) + raft.EntryOverheadBytes; size > maxBytes && end > start {
-			break
-		}
-	}
+	start, end := group.findSlots(low, high, maxBytes)
 	uncachedCount := group.getUncachedCount()
 	if start >= uncachedCount {
 		return slices.Clip(group.cache[start-uncachedCount : end-uncachedCount]), nil
@@ -51,8 +45,20 @@ func (group *Group) GetEntries(low, high uint64, maxBytes int) ([]raft.Entry, er
 	return append(entries, group.cache[:max(end-uncachedCount, 0)]...), nil
 }
 
-// readAdjacentEntries appends the entries of the prefix of slots[start:end] that one read covers.
-func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([]raft.Entry, error) {
+// findSlots returns the slots of the entries in [low, high) that fit in maxBytes, and at least one.
+func (group *Group) findSlots(low, high uint64, maxBytes int) (start, end int) {
+	start = int(low - group.baseIndex - 1)
+	end, size := start, 0
+	for ; end < start+int(high-low); end++ {
+		if size += int(group.slots[end].length) + raft.EntryOverheadBytes; size > maxBytes && end > start {
+			break
+		}
+	}
+	return start, end
+}
+
+// countAdjacentSlots returns the size of the prefix of slots[start:end] that one read covers, and that read's length.
+func (group *Group) countAdjacentSlots(start, end int) (count int, length uint32) {
 	first := group.slots[start]
 	endOffset, count := first.offset+first.length, 1
 	for _, next := range group.slots[start+1 : end] {
@@ -61,7 +67,14 @@ func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([
 		}
 		endOffset, count = next.offset+next.length, count+1
 	}
-	buffer := make([]byte, endOffset-first.offset)
+	return count, endOffset - first.offset
+}
+
+// readAdjacentEntries appends the entries of the prefix of slots[start:end] that one read covers.
+func (group *Group) readAdjacentEntries(entries []raft.Entry, start, end int) ([]raft.Entry, error) {
+	first := group.slots[start]
+	count, length := group.countAdjacentSlots(start, end)
+	buffer := make([]byte, length)
 	if readCount, err := group.log.getSegment(first.segment).file.ReadAt(buffer, int64(first.offset)); readCount < len(buffer) {
 		return nil, fmt.Errorf("read log segment %d at offset %d: %w", first.segment, first.offset, err)
 	}

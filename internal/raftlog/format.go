@@ -143,6 +143,8 @@ const (
 	flagVerified = 1 << iota
 	flagRemoved
 	flagHasRejoinTimestamp
+	// flagPadding stands alone, and ends the batch's records.
+	flagPadding
 	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp
 )
 
@@ -255,6 +257,9 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 	for decoder.position < len(payload) {
 		recordOffset := fileOffset + decoder.position
 		flags := decoder.readNumber()
+		if flags == flagPadding {
+			return nil
+		}
 		record.IsRemoval = flags&flagRemoved != 0
 		record.Key = GroupKey{identity.ShardID(decoder.readNumber()), identity.ReplicaID(decoder.readNumber())}
 		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0, 0}

@@ -14,6 +14,8 @@ import (
 type slot struct {
 	term, segment            uint64
 	offset, length, checksum uint32
+	// isPrefetched is set once the data has been read from its file.
+	isPrefetched bool
 }
 
 // Group is one replica's part of the log.
@@ -28,6 +30,8 @@ type Group struct {
 	// cache holds the entries of the last len(cache) slots, among them all that are not durable.
 	cache      []raft.Entry
 	entryBytes int64
+	// prefetchWaiters is empty unless a prefetch is in progress.
+	prefetchWaiters []func()
 }
 
 // Append atomically sets the hard state and adds consecutive entries, replacing any at or above

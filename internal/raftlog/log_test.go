@@ -143,13 +143,13 @@ func TestEveryFlippedByteLeavesAnUnverifiedPrefix(t *testing.T) {
 	original := newHarness(t, 1)
 	group := original.restart(0)
 	var expected []string
+	var lastBatchOffset int
 	for number := range 12 {
-		expected = append(expected, fmt.Sprintf("%0100d", number))
+		expected, lastBatchOffset = append(expected, fmt.Sprintf("%0100d", number)), int(original.log.syncedEnd.offset)
 		original.appendSynced(group, expected[number])
 	}
 	names := original.disk.ListFiles()
 	require.Len(t, names, 2)
-	lastBatchBytes := batchHeaderBytes + 12 + len(expected[0])
 	for fileIndex, name := range names {
 		size := int(original.log.segments[fileIndex].length)
 		for offset := range size {
@@ -162,7 +162,7 @@ func TestEveryFlippedByteLeavesAnUnverifiedPrefix(t *testing.T) {
 			require.Less(t, len(actual), len(expected))
 			require.Equal(t, strings.Join(expected[:len(actual)], ""), strings.Join(actual, ""))
 			require.False(t, group.GetHardState().IsVerified)
-			if fileIndex == 1 && offset >= size-lastBatchBytes {
+			if fileIndex == 1 && offset >= lastBatchOffset {
 				require.NoError(t, harness.log.GetStats().Corruption, "damage to the last batch looks like a torn write")
 			} else {
 				require.ErrorIs(t, harness.log.GetStats().Corruption, ErrCorruption, "%s at offset %d", name, offset)

@@ -52,7 +52,8 @@ func (log *Log) recoverFiles() error {
 	// The new segment makes the new lineage, and the IsVerified flags that checkWitness cleared, durable.
 	log.lastSequence = summary.getLastSequence()
 	first := log.startSegment(nextNumber, nil)
-	if err := log.writeBatch(first); err != nil {
+	log.padBatch(first)
+	if _, err := log.writeBatch(first); err != nil {
 		return err
 	}
 	log.markDurable(first)
@@ -69,6 +70,7 @@ func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
 	}
 	for _, entry := range record.Entries {
 		group.addSlot(segment, entry)
+		group.slots[len(group.slots)-1].isPrefetched = true
 	}
 }
 

@@ -17,8 +17,12 @@ const (
 	largeBufferLifetime = time.Second
 )
 
-// zeros is the most by which extendFile extends a file.
-var zeros [512 << 10]byte
+const (
+	// maxExtensionBytes is the most by which appendExtension extends a file.
+	maxExtensionBytes = 512 << 10
+	// minBufferBytes is a size that the Go runtime allocates in whole pages, which aligns it for a direct write.
+	minBufferBytes = 64 << 10
+)
 
 // batch is one write and sync. It belongs to the writing task from submitBatch to finishBatch.
 type batch struct {
@@ -30,8 +34,9 @@ type batch struct {
 	// spare is the file that a new segment overwrites, or nil.
 	spare *segment
 	err   error
-	// writeTask and finishCallback are bound once, so that a reused batch allocates nothing.
+	// These are bound once, so that a reused batch allocates nothing.
 	writeTask, finishCallback func()
+	finishWrite               func(error)
 }
 
 func (batch *batch) getEnd() int64 { return batch.offset + int64(len(batch.buffer)) }
@@ -96,11 +101,19 @@ func (log *Log) startBatch(segment *segment) *batch {
 }
 
 func (log *Log) newBatch() *batch {
-	created := &batch{}
-	created.finishCallback = func() { log.finishBatch(created) }
+	created := &batch{buffer: make([]byte, 0, min(minBufferBytes, log.options.SegmentBytes))}
+	created.finishWrite = func(err error) { log.finishBatch(created, err) }
+	created.finishCallback = func() { log.finishBatch(created, created.err) }
 	created.writeTask = func() {
-		created.err = log.runUnlessClosed(func() error { return log.writeBatch(created) })
-		log.options.Loop.Post(created.finishCallback)
+		var isStarted bool
+		err := log.runUnlessClosed(func() (err error) {
+			isStarted, err = log.writeBatch(created)
+			return err
+		})
+		if !isStarted {
+			created.err = err
+			log.options.Loop.Post(created.finishCallback)
+		}
 	}
 	return created
 }
@@ -114,11 +127,29 @@ func (log *Log) submitBatch() {
 		return
 	}
 	log.isWriting, log.writeStartTime = true, log.options.Loop.GetMonotonicTime()
+	log.padBatch(log.batches[0])
 	log.options.Executor.Submit(env.TaskLog, log.batches[0].writeTask)
 }
 
-// writeBatch makes batch durable and advances the witness. It runs off the loop.
-func (log *Log) writeBatch(batch *batch) error {
+// getBlockBytes returns the unit of a batch's size. Only a segment of a few blocks has a smaller one than the disk.
+func (log *Log) getBlockBytes() int64 {
+	const minBlocksPerSegment = 64
+	return min(env.DirectBlockBytes, max(log.options.SegmentBytes/minBlocksPerSegment, 1))
+}
+
+// padBatch ends batch, the last of its segment so far, at a block boundary. No later write then touches a
+// block with synced records, so a torn write cannot damage them.
+func (log *Log) padBatch(batch *batch) {
+	if blockBytes := log.getBlockBytes(); batch.getEnd()%blockBytes != 0 {
+		zeroCount := int(blockBytes - batch.getEnd()%blockBytes - 1)
+		batch.buffer = append(append(batch.buffer, flagPadding), make([]byte, zeroCount)...)
+		batch.segment.length = batch.getEnd()
+	}
+}
+
+// writeBatch makes batch durable, or starts a direct write that calls its finishWrite. It runs off the loop, because
+// even the start of a direct write can wait for the file system's journal.
+func (log *Log) writeBatch(batch *batch) (isStarted bool, err error) {
 	encoded := batch.buffer
 	if batch.offset == 0 {
 		encoded = encoded[segmentHeaderBytes:]
@@ -126,34 +157,28 @@ func (log *Log) writeBatch(batch *batch) error {
 	batch.header.length = uint32(len(encoded) - batchHeaderBytes)
 	batch.header.payloadChecksum = computeChecksum(encoded[batchHeaderBytes:])
 	batch.header.encodeTo(encoded)
-	var err error
 	if batch.offset == 0 {
-		err = log.createSegmentFile(batch)
-	} else {
-		err = log.extendFile(batch)
-		if err == nil {
-			err = writeDurably(batch.segment.file, batch.buffer, batch.offset)
-		}
+		return false, log.createSegmentFile(batch)
 	}
-	if err != nil {
-		return fmt.Errorf("write log segment %d at offset %d: %w", batch.segment.header.Number, batch.offset, err)
+	data := log.appendExtension(batch)
+	if file, isDirect := batch.segment.file.(env.DirectFile); isDirect && file.StartDirectWrite(data, batch.offset, batch.finishWrite) {
+		return true, nil
 	}
-	if log.options.Witness != nil {
-		log.options.Witness.Store(log.lineage, batch.header.sequence)
-	}
-	return nil
+	return false, writeDurably(batch.segment.file, data, batch.offset)
 }
 
-// extendFile writes zeros after a small batch that grows its file. The batches that overwrite them
-// then sync without a file system journal commit. An idle log stays small.
-func (log *Log) extendFile(batch *batch) error {
+// appendExtension returns the batch's bytes, followed by zeros if it is small and grows its file. The batches
+// that overwrite them then sync without a file system journal commit. An idle log stays small.
+func (log *Log) appendExtension(batch *batch) []byte {
 	segment, end := batch.segment, batch.getEnd()
-	if end <= max(segment.staleBytes, segment.zeroedBytes) || len(batch.buffer) > len(zeros)/8 {
-		return nil
+	if end <= max(segment.staleBytes, segment.zeroedBytes) || len(batch.buffer) > maxExtensionBytes/8 {
+		return batch.buffer
 	}
-	segment.zeroedBytes = max(min(end+min(end/4, int64(len(zeros))), log.options.SegmentBytes), end)
-	_, err := segment.file.WriteAt(zeros[:segment.zeroedBytes-end], end)
-	return err
+	zeroCount := max(min(end/4, maxExtensionBytes, log.options.SegmentBytes-end), 0)
+	zeroCount -= zeroCount % log.getBlockBytes()
+	segment.zeroedBytes = end + zeroCount
+	batch.reserveBytes(int(zeroCount))
+	return append(batch.buffer, make([]byte, zeroCount)...)
 }
 
 func writeDurably(file env.File, data []byte, offset int64) error {
@@ -163,10 +188,10 @@ func writeDurably(file env.File, data []byte, offset int64) error {
 	return file.Sync()
 }
 
-func (log *Log) finishBatch(batch *batch) {
-	if batch.err != nil || log.isClosed {
+func (log *Log) finishBatch(batch *batch, err error) {
+	if err != nil || log.isClosed {
 		// isWriting stays set: nothing is written after a failure, and GetSyncDelay keeps growing.
-		log.reportFailure(batch.err)
+		log.reportFailure(fmt.Errorf("write log segment %d at offset %d: %w", batch.segment.header.Number, batch.offset, err))
 		return
 	}
 	log.lastSyncDuration = log.GetSyncDelay()
@@ -182,8 +207,11 @@ func (log *Log) finishBatch(batch *batch) {
 	log.retireSegments()
 }
 
-// markDurable removes the first batch from the queue.
+// markDurable removes the first batch from the queue, and advances the witness.
 func (log *Log) markDurable(batch *batch) {
+	if log.options.Witness != nil {
+		log.options.Witness.Store(log.lineage, batch.header.sequence)
+	}
 	log.stats.SyncCount++
 	log.stats.WrittenBytes += uint64(len(batch.buffer))
 	log.syncedSequence = batch.header.sequence

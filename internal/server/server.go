@@ -66,6 +66,7 @@ type Server struct {
 
 	loop     *osenv.Loop
 	executor *osenv.Executor
+	directFS *osfs.DirectFS
 	network  *transport.TCP
 	// node and clock belong to the loop.
 	node  *node.Node
@@ -239,7 +240,12 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		return err
 	}
 	server.executor = osenv.NewExecutor()
-	fileSystem, timeSource, executor := osfs.New(), env.Clock(server.loop), env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed, server.loop})
+	fileSystem, err := server.openFileSystem()
+	if err != nil {
+		return err
+	}
+	timeSource := env.Clock(server.loop)
+	executor := env.Executor(flushingExecutor{backlogAwareExecutor{server.executor, &server.requestBudget}, &server.unflushed, server.loop})
 	if config.Hooks.WrapExecutor != nil {
 		executor = config.Hooks.WrapExecutor(executor)
 	}
@@ -322,7 +328,7 @@ func (server *Server) stop() error {
 	server.network.Close()
 	server.executor.Close()
 	server.logger.Info("node stopped")
-	return server.node.Close()
+	return errors.Join(server.closeFileSystem(), server.node.Close())
 }
 
 func (server *Server) getUptime() time.Duration { return time.Since(server.startTime) }

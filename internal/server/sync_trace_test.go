@@ -22,7 +22,8 @@ import (
 // sync lets an acknowledgement that does not wait for it arrive first.
 var straceArguments = []string{
 	"strace", "--daemonize", "--follow-forks", "--seccomp-bpf", "--decode-fds=path", "--string-limit=16384", "--signal=none",
-	"--trace=openat,mkdirat,?renameat,renameat2,pwrite64,fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=20ms",
+	"--trace=openat,mkdirat,?renameat,renameat2,pwrite64,fsync,fdatasync,io_submit,io_getevents",
+	"--inject=fsync,fdatasync,io_submit:delay_enter=20ms",
 }
 
 // systemCall is a successful call. It began at startLine of its trace, and had returned at endLine.
@@ -33,11 +34,13 @@ type systemCall struct {
 
 var (
 	callPattern       = regexp.MustCompile(`^(\w+)\((.*)\) += \d+(?:<.*>)?(?: \(DELAYED\))?\n$`)
-	descriptorPattern = regexp.MustCompile(`^\d+<([^>]*)>`)
+	descriptorPattern = regexp.MustCompile(`(?:^|aio_fildes=)\d+<([^>]*)>`)
+	successPattern    = regexp.MustCompile(` res=[1-9]`)
 	pathPattern       = regexp.MustCompile(`"([^"]*)"`)
 )
 
 // parseTrace returns the calls in the order of their returns. strace prints a return before the thread continues.
+// An io_submit counts from its start, because its write can complete before it returns.
 func parseTrace(trace string) (calls []systemCall) {
 	lines, unfinishedLines := slices.Collect(strings.Lines(trace)), map[string]int{}
 	for index, line := range lines {
@@ -45,6 +48,9 @@ func parseTrace(trace string) (calls []systemCall) {
 		text, startLine := strings.TrimLeft(text, " "), index
 		if start, isUnfinished := strings.CutSuffix(text, " <unfinished ...>\n"); isUnfinished {
 			lines[index], unfinishedLines[thread] = start, index
+			if arguments, isSubmission := strings.CutPrefix(start, "io_submit("); isSubmission {
+				calls, lines[index] = append(calls, systemCall{"io_submit", arguments, index, index}), ""
+			}
 		} else if _, end, _ := strings.Cut(text, " resumed>"); strings.HasPrefix(text, "<... ") {
 			startLine = unfinishedLines[thread]
 			text = lines[startLine] + end
@@ -58,7 +64,8 @@ func parseTrace(trace string) (calls []systemCall) {
 
 // tracedFile is a file or directory. Its fields are lines of the trace.
 type tracedFile struct {
-	writes []systemCall
+	// A write needs a later sync. A direct write had RWF_DSYNC, and the kernel has reported its success.
+	writes, directWrites []systemCall
 	// namedLine is when it got its name, and syncedLine the start of its last complete sync.
 	namedLine, syncedLine int
 }
@@ -69,6 +76,7 @@ type tracedDisk map[string]*tracedFile
 // replayTrace also requires that a file is synced before it is renamed. root exists before the trace begins.
 func replayTrace(t *testing.T, root, trace string) tracedDisk {
 	disk := tracedDisk{root: {}}
+	var finishDirectWrite func()
 	for _, call := range parseTrace(trace) {
 		var file *tracedFile
 		if match := descriptorPattern.FindStringSubmatch(call.arguments); match != nil {
@@ -78,6 +86,11 @@ func replayTrace(t *testing.T, root, trace string) tracedDisk {
 		switch {
 		case call.name == "pwrite64" && file != nil:
 			file.writes = append(file.writes, call)
+		case call.name == "io_submit":
+			require.Contains(t, call.arguments, "aio_rw_flags=RWF_DSYNC")
+			finishDirectWrite = func() { file.directWrites = append(file.directWrites, call) }
+		case call.name == "io_getevents" && successPattern.MatchString(call.arguments):
+			finishDirectWrite()
 		case (call.name == "fsync" || call.name == "fdatasync") && file != nil:
 			file.syncedLine = max(file.syncedLine, call.startLine)
 		case call.name == "mkdirat" || call.name == "openat" && strings.Contains(call.arguments, "O_CREAT"):
@@ -103,8 +116,8 @@ func (disk tracedDisk) hasDurableName(path string) bool {
 func (disk tracedDisk) hasDurableText(pattern, text string) bool {
 	for path, file := range disk {
 		isMatch, _ := filepath.Match(pattern, filepath.Base(path))
-		if isMatch && disk.hasDurableName(path) && slices.ContainsFunc(file.writes, func(write systemCall) bool {
-			return write.endLine < file.syncedLine && strings.Contains(write.arguments, text)
+		if isMatch && disk.hasDurableName(path) && slices.ContainsFunc(slices.Concat(file.writes, file.directWrites), func(write systemCall) bool {
+			return (write.name == "io_submit" || write.endLine < file.syncedLine) && strings.Contains(write.arguments, text)
 		}) {
 			return true
 		}

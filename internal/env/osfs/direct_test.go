@@ -1,0 +1,89 @@
+package osfs
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+// createDirectFile returns a file that was renamed after it was opened, and one aligned block of data.
+func createDirectFile(t *testing.T) (*DirectFS, *directFile, []byte) {
+	system, err := NewDirect()
+	if err != nil {
+		t.Skipf("no AIO: %v", err)
+	}
+	path := filepath.Join(t.TempDir(), "file")
+	created, err := system.Create(path)
+	require.NoError(t, err)
+	require.NoError(t, system.Rename(path, path+".renamed"))
+	block, err := unix.Mmap(-1, 0, env.DirectBlockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		require.NoError(t, system.Close())
+		require.NoError(t, created.Close())
+		require.NoError(t, unix.Munmap(block))
+	})
+	handle := created.(*directFile)
+	if handle.openOnce.Do(handle.openDirect); handle.direct == nil {
+		t.Skip("the temporary directory has no direct I/O")
+	}
+	copy(block, bytes.Repeat([]byte("data"), len(block)))
+	return system, handle, block
+}
+
+func waitForWrite(system *DirectFS, results *[]error) {
+	for count := len(*results); len(*results) == count; system.FinishWrite() {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(system.GetEventDescriptor()), Events: unix.POLLIN}}, -1)
+	}
+}
+
+func TestDirectWriteReplacesCachedContents(t *testing.T) {
+	system, handle, block := createDirectFile(t)
+	_, err := handle.WriteAt(make([]byte, 2*len(block)), 0)
+	require.NoError(t, err)
+	var results []error
+	recordResult := func(err error) { results = append(results, err) }
+	require.False(t, handle.StartDirectWrite(block, 100, recordResult), "unaligned offset")
+	require.False(t, handle.StartDirectWrite(block[:100], 0, recordResult), "unaligned length")
+	for _, offset := range []int64{env.DirectBlockBytes, 2 * env.DirectBlockBytes} {
+		require.True(t, handle.StartDirectWrite(block, offset, recordResult))
+		require.False(t, handle.StartDirectWrite(block, 0, recordResult), "concurrent write")
+		waitForWrite(system, &results)
+	}
+	system.FinishWrite()
+	require.Equal(t, []error{nil, nil}, results)
+	actual := make([]byte, 3*len(block))
+	_, err = handle.ReadAt(actual, 0)
+	require.NoError(t, err)
+	require.Equal(t, bytes.Join([][]byte{make([]byte, len(block)), block, block}, nil), actual)
+}
+
+func TestRefusedDirectWriteLeavesNoWriteInProgress(t *testing.T) {
+	system, handle, block := createDirectFile(t)
+	readOnly, err := os.Open(handle.Name() + ".renamed")
+	require.NoError(t, err)
+	defer readOnly.Close()
+	var results []error
+	recordResult, writable := func(err error) { results = append(results, err) }, handle.direct
+	handle.direct = readOnly
+	require.False(t, handle.StartDirectWrite(block, 0, recordResult))
+	handle.direct = writable
+	require.True(t, handle.StartDirectWrite(block, 0, recordResult))
+	waitForWrite(system, &results)
+	require.Equal(t, []error{nil}, results)
+}
+
+func TestFailedDirectWriteReportsItsError(t *testing.T) {
+	system, handle, block := createDirectFile(t)
+	require.NoError(t, unix.Mprotect(block, unix.PROT_NONE))
+	var results []error
+	require.True(t, handle.StartDirectWrite(block, 0, func(err error) { results = append(results, err) }))
+	waitForWrite(system, &results)
+	require.ErrorIs(t, results[0], unix.EFAULT)
+}
