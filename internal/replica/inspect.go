@@ -20,6 +20,7 @@ type Inspection struct {
 	Applied, Checkpoint *shard.State
 	// SyncedIndex is the last entry that the checkpoint or a completed log sync covers.
 	Term, CommitIndex, SyncedIndex, LastIndex, LastTerm uint64
+	Vote                                                identity.ReplicaID
 	// IsVerified is set if the replica may vote and confirm reads.
 	IsLeader, IsVerified bool
 	// HasUnappliedChange is set while the log holds a split or membership change that is not applied.
@@ -30,7 +31,7 @@ type Inspection struct {
 func (replica *Replica) Inspect() Inspection {
 	return Inspection{
 		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
-		Term: replica.raft.GetTerm(), CommitIndex: replica.raft.GetCommitIndex(),
+		Term: replica.raft.GetTerm(), CommitIndex: replica.raft.GetCommitIndex(), Vote: replica.raft.GetHardState().Vote,
 		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.raft.GetLastIndex(),
 		LastTerm:           replica.GetLogTerm(replica.raft.GetLastIndex()),
 		HasUnappliedChange: len(replica.descriptorChangeIndexes) > 0,
@@ -76,4 +77,21 @@ func InspectAppend(payload []byte) (shardID identity.ShardID, term, commitIndex 
 		return message.Shard, message.Raft.Term, message.Raft.CommitIndex
 	}
 	return 0, 0, 0
+}
+
+// Vote is a replica's choice in one term.
+type Vote struct {
+	Term      uint64
+	Candidate identity.ReplicaID
+}
+
+// InspectVote returns the sender's vote if an encoded message grants or requests one, or zeros.
+func InspectVote(payload []byte) (shardID identity.ShardID, voter identity.ReplicaID, vote Vote) {
+	switch message, _ := DecodeMessage(payload); {
+	case message.Raft.Type == raft.Vote:
+		return message.Shard, message.From, Vote{message.Raft.Term, message.From}
+	case message.Raft.Type == raft.VoteResponse && !message.Raft.IsRejected:
+		return message.Shard, message.From, Vote{message.Raft.Term, message.To}
+	}
+	return 0, 0, Vote{}
 }

@@ -44,7 +44,7 @@ func (cluster *cluster) addCopy(opened *replica.Replica) *durableCopy {
 		initialIndex := opened.GetCheckpointState().AppliedIndex
 		added.shard = &shardModel{
 			id: opened.GetShardID(), initialIndex: initialIndex, committedTerms: make([]uint64, initialIndex+1),
-			leaders:          map[uint64]*replica.Replica{},
+			leaders: map[uint64]*replica.Replica{}, sentVotes: map[identity.ReplicaID]replica.Vote{},
 			removedPositions: map[identity.ReplicaID]logPosition{}, votingPeriods: map[identity.ReplicaID][]votingPeriod{},
 		}
 		model.shards = append(model.shards, added.shard)
@@ -64,6 +64,7 @@ func (cluster *cluster) replaceCopy(previous *durableCopy, opened *replica.Repli
 	if previous.replica.GetID() != opened.GetID() || cluster.wasDamaged(previous.node) {
 		return added
 	}
+	cluster.checkStoredVote(added)
 	added.synced, added.heldIndex = previous.synced, previous.heldIndex
 	if terms := added.shard.committedTerms; added.synced.index < uint64(len(terms)) && terms[added.synced.index] == added.synced.term {
 		added.heldIndex = max(added.heldIndex, added.synced.index)

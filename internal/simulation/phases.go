@@ -20,6 +20,7 @@ func (cluster *cluster) runFaultPhase() {
 		cluster.dropReplicaMessages(cluster.loadDuration, firstNewShard, func(identity.NodeID) bool { return true })
 	}
 	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.checkAppend))
+	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.recordVote))
 	if cluster.damagesFinalDisks {
 		cluster.prepareFinalDamage()
 	}

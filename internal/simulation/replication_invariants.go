@@ -39,6 +39,7 @@ type shardModel struct {
 	removedPositions map[identity.ReplicaID]logPosition
 	// votingPeriods are in order of time.
 	votingPeriods map[identity.ReplicaID][]votingPeriod
+	sentVotes     map[identity.ReplicaID]replica.Vote
 }
 
 // durableCopy is the checkpoint and the log of one replica, from its opening or last split on.
@@ -149,6 +150,10 @@ func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy) {
 	}
 	if state.Applied != previous.Applied {
 		local.shard.recordApplied(state.Applied)
+		if applied := (logPosition{state.Applied.AppliedTerm, state.Applied.AppliedIndex}); !local.synced.isAtOrAbove(applied) {
+			cluster.reportFailure("early apply: node %d applied entry %+v of shard %d, but has synced only %+v",
+				local.node, applied, local.shard.id, local.synced)
+		}
 	}
 	if state.Term != previous.Term || state.IsVerified != previous.IsVerified {
 		cluster.recordVotingPeriod(local)

@@ -120,6 +120,16 @@ func (schedule *schedule) runEvent() {
 		oracle.compareOutcome(schedule.network[sentCount:])
 	}
 	schedule.checkSafety(replica, wasLeader)
+	for _, message := range schedule.network[sentCount:] {
+		candidate, durable := message.From, replica.durable.state
+		if message.Type == VoteResponse && !message.IsRejected {
+			candidate = message.To
+		} else if message.Type != Vote {
+			continue
+		}
+		isDurable := durable.Term > message.Term || durable.Term == message.Term && durable.Vote == candidate
+		schedule.requireTrue(isDurable, "%+v was sent with the durable state %+v", message, durable)
+	}
 }
 
 // takeMessage returns a message to deliver, or nil if it was lost.
