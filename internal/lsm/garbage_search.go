@@ -41,9 +41,7 @@ func (search *garbageSearch) findGarbage() (merged, clean []liveTable, _ error) 
 		search.needsMerge[live.file] = live.garbageBytes > 0 || live.file.GarbageTimestamp <= base.gcThreshold ||
 			!base.span.ContainsSpan(live.file.Span) || !live.file.HasFilterBlocks() || search.hasHiddenVersion(live)
 	}
-	for _, live := range slices.Backward(search.tables) {
-		search.findOverwrites(live.file)
-	}
+	search.findOverwrites()
 	for _, live := range search.tables {
 		if search.needsMerge[live.file] {
 			merged = append(merged, live)
@@ -78,29 +76,36 @@ func (search *garbageSearch) hasHiddenVersion(live liveTable) bool {
 	return false
 }
 
-// findOverwrites marks source and each table that holds a version which one in source shadows at the threshold.
-func (search *garbageSearch) findOverwrites(source *tableFile) {
-	// A put at or below the watermark shadows nothing. Every point delete is looked up, because the merge drops it.
-	checkedThrough := min(search.base.getErasedThrough(), source.GarbageTimestamp.Add(-1))
-	var targets []*tableWalker
+// findOverwrites marks each pair of tables of which one shadows a version in the other at the threshold. It takes
+// the new versions of all tables in one order, so that the lookups read no table more than once.
+func (search *garbageSearch) findOverwrites() {
+	var sources, targets []*tableWalker
 	for _, live := range search.tables {
-		if live.file != source && live.file.MinTimestamp <= source.MaxTimestamp {
-			targets = append(targets, search.openWalker(live.file))
+		targets = append(targets, search.openWalker(live.file))
+	}
+	isOpenPair := func(source, target *tableWalker) bool {
+		return source.file != target.file && target.file.MinTimestamp <= source.file.MaxTimestamp &&
+			(!search.needsMerge[source.file] || !search.needsMerge[target.file])
+	}
+	isDecided := func(source *tableWalker) bool {
+		return !slices.ContainsFunc(targets, func(target *tableWalker) bool { return isOpenPair(source, target) })
+	}
+	for _, live := range search.tables {
+		// A put at or below the watermark shadows nothing. Every point delete is looked up, because the merge drops it.
+		source, checkedThrough := search.openWalker(live.file), min(search.base.getErasedThrough(), live.file.GarbageTimestamp.Add(-1))
+		if source.cursor.SkipHidden(keyspan.Span{}, checkedThrough); !isDecided(source) && source.nextEntry() != nil {
+			sources = append(sources, source)
 		}
 	}
-	isDecided := func(target *tableWalker) bool { return search.needsMerge[source] && search.needsMerge[target.file] }
-	targets = slices.DeleteFunc(targets, isDecided)
-	walker := search.openWalker(source)
-	walker.cursor.SkipHidden(keyspan.Span{}, checkedThrough)
-	for len(targets) > 0 && source.MaxTimestamp > checkedThrough && walker.nextEntry() != nil {
-		isFound := false
+	for len(sources) > 0 && search.err == nil {
+		source, isFound := slices.MinFunc(sources, func(left, right *tableWalker) int { return left.entry.Compare(right.entry) }), false
 		for _, target := range targets {
-			if walker.entry.Timestamp <= search.base.gcThreshold && target.hasVersionUpTo(walker.entry) {
-				search.needsMerge[source], search.needsMerge[target.file], isFound = true, true, true
+			if source.entry.Timestamp <= search.base.gcThreshold && isOpenPair(source, target) && target.hasVersionUpTo(source.entry) {
+				search.needsMerge[source.file], search.needsMerge[target.file], isFound = true, true, true
 			}
 		}
-		if isFound {
-			targets = slices.DeleteFunc(targets, isDecided)
+		if source.nextEntry() == nil || isFound {
+			sources = slices.DeleteFunc(sources, func(other *tableWalker) bool { return other.entry == nil || isDecided(other) })
 		}
 	}
 }

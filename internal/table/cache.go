@@ -5,7 +5,15 @@ import (
 	"sync/atomic"
 )
 
-// blockCache bounds the memory of the cached blocks, with CLOCK eviction.
+const (
+	// Eviction leaves the newest 1/probationDivisor of the blocks in probation.
+	probationDivisor = 4
+	// One in admissionInterval passes probation without a hit, so that a cyclic working set displaces an old one.
+	admissionInterval = 64
+)
+
+// blockCache bounds the memory of the cached blocks. It first evicts those that had no hit during their
+// probation, so that a long scan displaces little, and then in CLOCK order.
 //
 // It has no lookup table: a cached block hangs in a slot of its parent, so a hit is one atomic
 // load. Readers pin nothing, because an evicted block lives until the garbage collector frees it.
@@ -20,6 +28,9 @@ type blockCache struct {
 	blocks    []*block
 	hand      int
 	usedBytes int64
+	// probation holds the slots of the newest blocks, oldest first. Some may have been evicted.
+	probation   []*atomic.Pointer[block]
+	unusedCount int
 }
 
 func (current *block) markReferenced() {
@@ -52,16 +63,34 @@ func (cache *blockCache) addBlock(slot *atomic.Pointer[block], loaded *block) {
 	cache.blocks = append(cache.blocks, loaded)
 	cache.addUsedBytes(size)
 	slot.Store(loaded)
+	for cache.probation = append(cache.probation, slot); len(cache.probation) > len(cache.blocks); {
+		cache.endProbationLocked()
+	}
 }
 
 // reserveLocked evicts blocks until size more bytes fit.
 func (cache *blockCache) reserveLocked(size int64) {
 	for len(cache.blocks) > 0 && cache.usedBytes+size > cache.minCapacityBytes && cache.sharedBytes.Load()+size > cache.capacityBytes {
+		if len(cache.probation) > len(cache.blocks)/probationDivisor {
+			if oldest := cache.endProbationLocked(); oldest != nil && !oldest.isReferenced.Load() {
+				if cache.unusedCount++; cache.unusedCount%admissionInterval != 0 {
+					cache.evictLocked(oldest)
+				}
+			}
+			continue
+		}
 		cache.hand = (cache.hand + 1) % len(cache.blocks)
 		if candidate := cache.blocks[cache.hand]; !candidate.isReferenced.Swap(false) {
 			cache.evictLocked(candidate)
 		}
 	}
+}
+
+// endProbationLocked returns the oldest block in probation, or nil if that was evicted.
+func (cache *blockCache) endProbationLocked() *block {
+	slot := cache.probation[0]
+	cache.probation[0], cache.probation = nil, cache.probation[1:]
+	return slot.Load()
 }
 
 // evictLocked removes a cached block and its descendants, which no reader could find again.
