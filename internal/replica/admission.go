@@ -13,20 +13,12 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
+// A leader does not log a write that its log already holds. The second entry would change no row, but could
+// put values back on disk after their purge was reported erased.
+
 // maxCrossShardCount bounds a shard's unfinished cross-shard writes: every read searches them.
 // Prepares have twice that limit, so that writes which a home shard has accepted can finish.
 const maxCrossShardCount = 1024
-
-// admissionState keeps a leader from logging a write that its log already holds. The second entry
-// would change no row, but could put values back on disk after their purge was reported erased.
-type admissionState struct {
-	// unapplied holds the batched and proposed writes.
-	unapplied sequenceSet
-	// deferred are the proposals that the applied state cannot judge yet.
-	deferred []deferredProposal
-	// gcThreshold is the highest threshold that this leader has proposed.
-	gcThreshold hlc.Timestamp
-}
 
 type deferredProposal struct {
 	proposal
@@ -35,28 +27,30 @@ type deferredProposal struct {
 }
 
 // mustDeferWrite reports whether an unapplied entry may hold the write id, or move it to another shard.
-func (replica *Replica) mustDeferWrite(id tombstone.RequestID) bool {
-	return !replica.leadership.isReady || len(replica.descriptorChangeIndexes) > 0 || replica.leadership.admission.unapplied.containsID(id)
+func (proposer *proposer) mustDeferWrite(id tombstone.RequestID) bool {
+	return !proposer.replica.leadership.isReady || len(proposer.replica.descriptorChangeIndexes) > 0 || proposer.unapplied.containsID(id)
 }
 
 // deferProposal submits a write or command again after the next apply.
-func (replica *Replica) deferProposal(deferred deferredProposal) {
+func (proposer *proposer) deferProposal(deferred deferredProposal) {
 	deferred.byteCount = deferred.write.SizeVT() + deferred.command.SizeVT()
-	replica.host.proposalBytes += deferred.byteCount
-	replica.leadership.admission.deferred = append(replica.leadership.admission.deferred, deferred)
+	proposer.replica.host.proposalBytes += deferred.byteCount
+	proposer.deferred = append(proposer.deferred, deferred)
 }
 
 // resumeProposals submits the deferred proposals that need not wait any longer.
-func (replica *Replica) resumeProposals() {
+func (proposer *proposer) resumeProposals() {
+	replica := proposer.replica
 	leadership := replica.leadership
-	if leadership == nil || !leadership.isReady {
+	if !leadership.isReady {
 		return
 	}
-	waiting := leadership.admission.deferred
-	leadership.admission.deferred = nil
+	waiting := proposer.deferred
+	proposer.deferred = nil
 	for _, deferred := range waiting {
-		if replica.leadership == leadership && deferred.write != nil && replica.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id)) {
-			leadership.admission.deferred = append(leadership.admission.deferred, deferred)
+		if replica.leadership == leadership && deferred.write != nil &&
+			proposer.mustDeferWrite(shardpb.ConvertRequestID(deferred.write.Id)) {
+			proposer.deferred = append(proposer.deferred, deferred)
 			continue
 		}
 		replica.host.proposalBytes -= deferred.byteCount
@@ -69,7 +63,8 @@ func (replica *Replica) resumeProposals() {
 }
 
 // answerRetry answers a write that is pending, finished or expired, and reports whether it did.
-func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteRequest, respond Responder) bool {
+func (proposer *proposer) answerRetry(id tombstone.RequestID, request *pb.WriteRequest, respond Responder) bool {
+	replica := proposer.replica
 	getFingerprint := func() shard.Fingerprint { return shard.ComputeFingerprint(request) }
 	result, isFound := replica.machine.FindResult(replica.state, id, getFingerprint)
 	answered := request
@@ -96,7 +91,8 @@ func (replica *Replica) answerRetry(id tombstone.RequestID, request *pb.WriteReq
 }
 
 // checkWrite reports why a leader cannot accept a client's write now.
-func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
+func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool) *pb.Error {
+	replica := proposer.replica
 	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
 	}
@@ -106,37 +102,40 @@ func (replica *Replica) checkWrite(request *pb.WriteRequest, isCrossShard bool) 
 	}
 	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {
 		host.stats.RefusedRequests++
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node,
+			host.proposalBytes)
 	}
 	if isCrossShard {
-		if failure := replica.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
+		if failure := proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
 			return failure
 		}
 	}
-	return replica.checkDiskSpace(request)
+	return proposer.checkDiskSpace(request)
 }
 
 // checkPrepare reports why a leader cannot accept its part of a cross-shard write now.
-func (replica *Replica) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
+func (proposer *proposer) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
+	replica := proposer.replica
 	// The write may have finished, and its values may have been reported erased.
-	if threshold := max(replica.state.GCThreshold, replica.leadership.admission.gcThreshold); hlc.Timestamp(prepare.PendingTimestamp) < threshold {
+	if threshold := max(replica.state.GCThreshold, proposer.gcThreshold); hlc.Timestamp(prepare.PendingTimestamp) < threshold {
 		failure := pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the cross-shard write began at %d, below the GC threshold %d of shard %d",
 			prepare.PendingTimestamp, threshold, replica.shardID)
 		failure.Timestamp = uint64(threshold)
 		return failure
 	}
-	if failure := replica.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
+	if failure := proposer.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
 		return failure
 	}
-	return replica.checkDiskSpace(prepare.Part)
+	return proposer.checkDiskSpace(prepare.Part)
 }
 
-func (replica *Replica) checkCrossShardCount(appliedCount, limit int) *pb.Error {
-	if appliedCount+replica.leadership.crossShardCount < limit {
+func (proposer *proposer) checkCrossShardCount(appliedCount, limit int) *pb.Error {
+	if appliedCount+proposer.crossShardCount < limit {
 		return nil
 	}
-	replica.host.stats.RefusedRequests++
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "shard %d is overloaded: it has %d unfinished cross-shard writes", replica.shardID, limit)
+	proposer.replica.host.stats.RefusedRequests++
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "shard %d is overloaded: it has %d unfinished cross-shard writes",
+		proposer.replica.shardID, limit)
 }
 
 func (replica *Replica) checkLeader() *pb.Error {
@@ -155,7 +154,8 @@ func (replica *Replica) checkLeader() *pb.Error {
 }
 
 // checkDiskSpace refuses puts while a live replica's disk is full. Deletes use the reserved space.
-func (replica *Replica) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
+func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
+	replica := proposer.replica
 	var fullNode identity.NodeID
 	if replica.host.isDiskFull {
 		fullNode = replica.host.Node

@@ -23,8 +23,9 @@ const (
 	followerBatchBytes = 512 << 10
 )
 
-// applyState orders a replica's applies.
-type applyState struct {
+// applier orders a replica's applies.
+type applier struct {
+	replica *Replica
 	// entries are those of the running job, or empty.
 	entries []raft.Entry
 	// newBytes is the size of the entries that were logged since the last job began.
@@ -32,7 +33,7 @@ type applyState struct {
 	isRunning bool
 }
 
-func (apply *applyState) releaseEntries() {
+func (apply *applier) releaseEntries() {
 	clear(apply.entries)
 	if apply.entries = apply.entries[:0]; cap(apply.entries) > maxRetainedEntryCount {
 		apply.entries = nil
@@ -56,27 +57,28 @@ func (job *applyJob) run() {
 }
 
 // hasApplicableEntries reports whether a job could start.
-func (replica *Replica) hasApplicableEntries() bool {
-	return !replica.apply.isRunning && replica.raft.GetApplicableIndex() > replica.state.AppliedIndex
+func (applier *applier) hasApplicableEntries() bool {
+	return !applier.isRunning && applier.replica.raft.GetApplicableIndex() > applier.replica.state.AppliedIndex
 }
 
 // isApplyAwaited reports whether a request, an election or a descriptor change may wait for the committed entries.
-func (replica *Replica) isApplyAwaited() bool {
+func (applier *applier) isApplyAwaited() bool {
+	replica := applier.replica
 	return replica.leadership != nil || replica.leaderID == 0 || !replica.rejoin.IsCurrent() || len(replica.reads.waiting) > 0 ||
 		len(replica.descriptorChangeIndexes) > 0
 }
 
 // requestApplyIfUrgent applies the committed entries now if something waits for them, and otherwise with the next batch.
-func (replica *Replica) requestApplyIfUrgent() {
-	if replica.isApplyAwaited() || replica.apply.newBytes >= followerBatchBytes {
-		replica.requestApply()
+func (applier *applier) requestApplyIfUrgent() {
+	if applier.isApplyAwaited() || applier.newBytes >= followerBatchBytes {
+		applier.requestApply()
 	}
-	replica.requestDeferredWork()
+	applier.replica.requestDeferredWork()
 }
 
-func (replica *Replica) requestApply() {
-	host := replica.host
-	if replica.hasApplicableEntries() && host.applyingReplicas.addReplica(replica) {
+func (applier *applier) requestApply() {
+	host := applier.replica.host
+	if applier.hasApplicableEntries() && host.applyingReplicas.addReplica(applier.replica) {
 		host.Loop.Defer(env.PhaseSubmit, host.submitAppliesFunc)
 	}
 }
@@ -89,15 +91,15 @@ func (host *Host) submitApplies() {
 	var jobs []applyJob
 	inlineBytes, taskBytes := 0, 0
 	host.applyingReplicas.drainReplicas(func(replica *Replica) {
-		job := replica.takeApplyJob()
+		job := replica.apply.takeApplyJob()
 		switch {
 		case len(job.entries) == 0:
 		case job.mayBlock:
 			host.submitApplyTask([]applyJob{job})
-		case replica.isApplyAwaited() && inlineBytes+job.byteCount <= maxInlineApplyBytes:
+		case replica.apply.isApplyAwaited() && inlineBytes+job.byteCount <= maxInlineApplyBytes:
 			inlineBytes += job.byteCount
 			job.run()
-			replica.finishApply(&job)
+			replica.apply.finishApply(&job)
 		default:
 			jobs, taskBytes = append(jobs, job), taskBytes+job.byteCount
 			if taskBytes >= applyTaskBytes {
@@ -118,7 +120,7 @@ func (host *Host) submitApplyTask(jobs []applyJob) {
 		}
 		host.Loop.Post(func() {
 			for index := range jobs {
-				jobs[index].replica.finishApply(&jobs[index])
+				jobs[index].replica.apply.finishApply(&jobs[index])
 			}
 			host.Listener.OnApplyTaskFinished()
 		})
@@ -127,8 +129,9 @@ func (host *Host) submitApplyTask(jobs []applyJob) {
 
 // takeApplyJob takes the next committed entries. A descriptor change is a job of its own,
 // and waits for a checkpoint in flight.
-func (replica *Replica) takeApplyJob() applyJob {
-	if !replica.hasApplicableEntries() {
+func (applier *applier) takeApplyJob() applyJob {
+	replica := applier.replica
+	if !applier.hasApplicableEntries() {
 		return applyJob{}
 	}
 	low, high := replica.state.AppliedIndex+1, replica.raft.GetApplicableIndex()+1
@@ -136,7 +139,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 		if indexes[0] > low {
 			high = min(high, indexes[0])
 		} else if high = low + 1; replica.checkpoint.failed != nil {
-			replica.abandonCheckpoint()
+			replica.checkpoint.abandonCheckpoint()
 		} else if replica.checkpoint.isRunning {
 			replica.machine.GetTree().ExpediteCheckpoint()
 			return applyJob{}
@@ -146,7 +149,7 @@ func (replica *Replica) takeApplyJob() applyJob {
 	if err != nil {
 		return applyJob{} // The log has reported it.
 	}
-	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposed) > 0}
+	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposer.proposed) > 0}
 	for position, entry := range entries {
 		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
 		job.mayBlock, job.hasRejoin = job.mayBlock || header.MayBlock, job.hasRejoin || header.HasRejoin
@@ -156,18 +159,19 @@ func (replica *Replica) takeApplyJob() applyJob {
 			break
 		}
 	}
-	replica.apply.entries = append(replica.apply.entries, entries...)
-	job.entries = replica.apply.entries
-	replica.apply.isRunning, replica.apply.newBytes = true, 0
+	applier.entries = append(applier.entries, entries...)
+	job.entries = applier.entries
+	applier.isRunning, applier.newBytes = true, 0
 	replica.taskCount++
 	return job
 }
 
 // finishApply makes the loop see the result of job.
-func (replica *Replica) finishApply(job *applyJob) {
+func (applier *applier) finishApply(job *applyJob) {
+	replica := applier.replica
 	defer replica.finishTask()
-	defer replica.apply.releaseEntries()
-	replica.apply.isRunning = false
+	defer applier.releaseEntries()
+	applier.isRunning = false
 	host := replica.host
 	if replica.isClosed {
 		if len(job.outcome.Children) > 0 {
@@ -176,11 +180,11 @@ func (replica *Replica) finishApply(job *applyJob) {
 		return
 	}
 	if errors.Is(job.err, shard.ErrSplitNeedsSpace) {
-		replica.apply.isRunning = true
+		applier.isRunning = true
 		host.Loop.Schedule(checkpointRetryDelay, func() {
-			if replica.apply.isRunning = false; !replica.isClosed {
-				replica.startCheckpoint() // Applies may be paused until it frees the write buffer.
-				replica.requestApply()
+			if applier.isRunning = false; !replica.isClosed {
+				replica.checkpoint.startCheckpoint() // Applies may be paused until it frees the write buffer.
+				applier.requestApply()
 			}
 		})
 		return
@@ -207,14 +211,10 @@ func (replica *Replica) finishApply(job *applyJob) {
 		host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
 	}
 	if !replica.rejoin.IsCurrent() {
-		replica.advanceRejoin()
+		replica.rejoin.advanceRejoin()
 	}
-	replica.reportLeaderState()
-	for index, results := range job.outcome.Results {
-		replica.deliverResults(job.entries[index], results)
-	}
-	replica.resumeProposals()
-	replica.releaseReads()
+	replica.reportApply(job)
+	replica.reads.releaseReads()
 	if replica.isClosed {
 		return
 	}
@@ -226,20 +226,6 @@ func (replica *Replica) finishApply(job *applyJob) {
 	if replica.checkpoint.published.GCThreshold == 0 && replica.state.GCThreshold != 0 {
 		replica.RequestCheckpoint()
 	}
-	replica.startCheckpoint()
-	replica.requestApplyIfUrgent()
-}
-
-// reportLeaderState tells the listener about a new leadership and about unfinished work.
-func (replica *Replica) reportLeaderState() {
-	leadership, state := replica.leadership, replica.state
-	if leadership == nil || state.AppliedTerm != leadership.term || replica.requestFirstTimestamp() {
-		return
-	}
-	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0
-	isReportable := !leadership.isReady || hasUnfinishedWork || leadership.hadUnfinishedWork
-	leadership.isReady, leadership.hadUnfinishedWork = true, hasUnfinishedWork
-	if isReportable {
-		replica.host.Listener.OnLeaderState(replica)
-	}
+	replica.checkpoint.startCheckpoint()
+	applier.requestApplyIfUrgent()
 }

@@ -17,32 +17,34 @@ const catchUpDelay = 400 * time.Millisecond
 // HasLeader reports whether the replica leads, or knows who does.
 func (replica *Replica) HasLeader() bool { return replica.leaderID != 0 }
 
-func (replica *Replica) isLongWithoutLeader() bool {
-	return !replica.HasLeader() && replica.host.Loop.GetMonotonicTime()-replica.election.leaderChangeTime >= catchUpDelay
+func (elector *elector) isLongWithoutLeader() bool {
+	return !elector.replica.HasLeader() && elector.replica.host.Loop.GetMonotonicTime()-elector.leaderChangeTime >= catchUpDelay
 }
 
 // OfferCatchUp tells the peers of a replica without a leader what it has applied. Call it periodically.
 func (replica *Replica) OfferCatchUp() {
-	if replica.isLongWithoutLeader() {
+	if replica.election.isLongWithoutLeader() {
 		replica.broadcastMessage(replica.makeAppliedMessage(0))
 	}
 }
 
 func (replica *Replica) makeAppliedMessage(flags messageFlags) Message {
 	state := replica.state
-	return Message{Kind: KindApplied, flags: flags, Nonce: state.Descriptor.Generation, Index: state.AppliedIndex, LogTerm: state.AppliedTerm}
+	return Message{
+		Kind: KindApplied, flags: flags, Generation: state.Descriptor.Generation, Index: state.AppliedIndex, LogTerm: state.AppliedTerm,
+	}
 }
 
 // handleApplied brings the replica with the older descriptor up to the other's applied index.
 func (replica *Replica) handleApplied(message *Message) {
 	generation := replica.state.Descriptor.Generation
 	switch {
-	case message.Nonce == generation:
+	case message.Generation == generation:
 	case replica.HasLeader():
 		replica.QueryLeader() // The sender has none, so this replica's may have stopped leading.
-	case message.Nonce < generation && message.hasFlag(flagNeedsSnapshot):
+	case message.Generation < generation && message.hasFlag(flagNeedsSnapshot):
 		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
-	case message.Nonce < generation:
+	case message.Generation < generation:
 		replica.sendMessage(message.From, new(replica.makeAppliedMessage(0)))
 	case message.Index <= replica.raft.GetCommitIndex():
 	case !replica.commitMatchingLog(message.Index, message.LogTerm):
@@ -70,6 +72,6 @@ func (replica *Replica) handleErased(message *Message) {
 		replica.raft.SetConfiguration(listMembers(replica.earlyDescriptor))
 	}
 	if message.From == replica.leaderID {
-		replica.forgetLeader()
+		replica.election.forgetLeader()
 	}
 }

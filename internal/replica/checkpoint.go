@@ -16,7 +16,9 @@ const (
 	splitFlushTimeout, maxSplitCheckpointCount = 4 * time.Second, 3
 )
 
-type checkpointState struct {
+// checkpointer publishes a replica's checkpoints, one at a time.
+type checkpointer struct {
+	replica *Replica
 	// published is the state that survives a crash without the log.
 	published              *shard.State
 	isRequested, isRunning bool
@@ -36,7 +38,7 @@ func (replica *Replica) IsCheckpointing() bool {
 func (replica *Replica) RequestCheckpoint() {
 	if !replica.IsCheckpointing() && replica.checkpoint.published.AppliedIndex < replica.state.AppliedIndex {
 		replica.checkpoint.isRequested = true
-		replica.startCheckpoint()
+		replica.checkpoint.startCheckpoint()
 	}
 }
 
@@ -63,62 +65,66 @@ func (replica *Replica) FlushBeforeSplit(maxBufferBytes int64, done func()) {
 }
 
 // startCheckpoint begins a requested checkpoint if the machine is between two applies.
-func (replica *Replica) startCheckpoint() {
-	if !replica.checkpoint.isRequested || replica.apply.isRunning || replica.isClosed {
+func (checkpointer *checkpointer) startCheckpoint() {
+	replica := checkpointer.replica
+	if !checkpointer.isRequested || replica.apply.isRunning || replica.isClosed {
 		return
 	}
-	replica.checkpoint.isRequested, replica.checkpoint.isRunning = false, true
-	replica.publishCheckpoint(replica.machine.BeginCheckpoint())
+	checkpointer.isRequested, checkpointer.isRunning = false, true
+	checkpointer.publishCheckpoint(replica.machine.BeginCheckpoint())
 }
 
 // publishCheckpoint makes the floor durable first. The end of a move may remove one of the voters that hold it,
 // so a replica must not restart with that descriptor and without the floor that came with its commit.
-func (replica *Replica) publishCheckpoint(checkpoint *shard.Checkpoint) {
+func (checkpointer *checkpointer) publishCheckpoint(checkpoint *shard.Checkpoint) {
+	replica := checkpointer.replica
 	host := replica.host
 	replica.taskCount++
 	publish := func() {
 		err := checkpoint.Publish()
 		host.Loop.Post(func() {
-			replica.finishCheckpoint(checkpoint, err)
+			checkpointer.finishCheckpoint(checkpoint, err)
 			replica.finishTask()
 		})
 	}
 	host.SyncFloor(host.GetFloor(), func() { host.Executor.Submit(env.TaskFlush, publish) })
 }
 
-func (replica *Replica) finishCheckpoint(checkpoint *shard.Checkpoint, err error) {
+func (checkpointer *checkpointer) finishCheckpoint(checkpoint *shard.Checkpoint, err error) {
+	replica := checkpointer.replica
 	host := replica.host
 	switch {
 	case replica.isClosed:
 	case errors.Is(err, syscall.ENOSPC):
-		replica.checkpoint.failed = checkpoint
-		replica.requestApply()
-		host.Loop.Schedule(checkpointRetryDelay, func() { replica.retryCheckpoint(checkpoint) })
+		checkpointer.failed = checkpoint
+		replica.apply.requestApply()
+		host.Loop.Schedule(checkpointRetryDelay, func() { checkpointer.retryCheckpoint(checkpoint) })
 	case err != nil:
 		host.Listener.OnStorageError(replica, err)
 	default:
 		host.stats.Checkpoints++
-		replica.checkpoint.isRunning, replica.checkpoint.published = false, checkpoint.State
-		replica.requestApply()
+		checkpointer.isRunning, checkpointer.published = false, checkpoint.State
+		replica.apply.requestApply()
 		host.Listener.OnCheckpointFinished(replica)
 	}
 }
 
 // abandonCheckpoint replaces the failed checkpoint by a request for a new one.
-func (replica *Replica) abandonCheckpoint() {
-	replica.checkpoint.failed, replica.checkpoint.isRunning, replica.checkpoint.isRequested = nil, false, true
+func (checkpointer *checkpointer) abandonCheckpoint() {
+	checkpointer.failed, checkpointer.isRunning, checkpointer.isRequested = nil, false, true
 }
 
 // retryCheckpoint repeats a checkpoint that found the disk full, or replaces it if the GC threshold has
 // since made garbage of some rows. The old threshold would keep those, and so the disk full.
-func (replica *Replica) retryCheckpoint(failed *shard.Checkpoint) {
+func (checkpointer *checkpointer) retryCheckpoint(failed *shard.Checkpoint) {
+	replica := checkpointer.replica
 	switch {
-	case replica.isClosed || replica.checkpoint.failed != failed:
+	case replica.isClosed || checkpointer.failed != failed:
 	case replica.machine.GetTree().FreesSpace(failed.State.GCThreshold, replica.state.GCThreshold, 0):
-		replica.abandonCheckpoint()
-		replica.startCheckpoint()
+		checkpointer.abandonCheckpoint()
+		checkpointer.startCheckpoint()
 	default:
-		replica.checkpoint.failed = nil
-		replica.publishCheckpoint(failed)
+		checkpointer.failed = nil
+		checkpointer.publishCheckpoint(failed)
 	}
 }

@@ -42,7 +42,8 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
 	if message.Kind != KindRaft {
-		header = appendNumbers(header, message.Term, message.Index, message.LogTerm, message.MatchIndex, message.Nonce, uint64(message.Timestamp))
+		header = appendNumbers(header, message.Term, message.Index, message.LogTerm, message.MatchIndex, message.Round,
+			message.Generation, uint64(message.Timestamp))
 		parts = append(parts, message.Payload)
 	} else {
 		header = appendNumbers(header, uint64(raftMessage.Type), raftMessage.Term, raftMessage.CommitIndex, raftMessage.Index,
@@ -137,7 +138,8 @@ func (decoder *decoder) decodeMessage(payload []byte) (*Message, error) {
 	}
 	message.senderIncarnation, message.receiverIncarnation = rejoin.Incarnation(incarnations[0]), rejoin.Incarnation(incarnations[1])
 	message.Term, message.Index, message.LogTerm = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
-	message.MatchIndex, message.Nonce, message.Timestamp = decoder.readNumber(), decoder.readNumber(), hlc.Timestamp(decoder.readNumber())
+	message.MatchIndex, message.Round, message.Generation = decoder.readNumber(), decoder.readNumber(), decoder.readNumber()
+	message.Timestamp = hlc.Timestamp(decoder.readNumber())
 	message.Payload = decoder.readBytes(uint64(len(payload) - decoder.offset))
 	return message, decoder.err
 }

@@ -73,7 +73,7 @@ func (confirmer *confirmer) checkLeaders() {
 	confirmer.isCheckScheduled = false
 	for _, replica := range confirmer.waitingLeaders.replicas {
 		if replica.requestTick(); replica.leadership != nil && replica.leadership.hasLazyFollowers {
-			replica.checkHedge()
+			checkHedge(replica)
 		}
 	}
 }
@@ -139,7 +139,7 @@ func (replica *Replica) joinRound() {
 		readCount++
 	}
 	confirmation.firstWithoutRound = nil
-	if replica.chooseEagerFollowers(); readCount >= minBroadcastReadCount {
+	if replica.leadership.chooseEagerFollowers(); readCount >= minBroadcastReadCount {
 		replica.sendConfirmationRequests(true)
 	}
 	confirmer.waitingLeaders.addReplica(replica)
@@ -154,13 +154,14 @@ func (replica *Replica) advanceConfirmation() {
 			return
 		}
 		round := confirmation.first.round
-		if round > confirmedRound && !replica.hasQuorumOf(func(follower *follower) bool { return follower.hasConfirmed(round) }) {
+		if round > confirmedRound &&
+			!replica.leadership.hasQuorumOf(func(follower *follower) bool { return follower.hasConfirmed(round) }) {
 			replica.sendConfirmationRequests(false)
 			replica.host.confirmer.waitingLeaders.addReplica(replica)
 			return
 		}
 		confirmedRound = round
-		replica.advanceRead(confirmation.popRead())
+		replica.reads.advanceRead(confirmation.popRead())
 	}
 }
 
@@ -169,9 +170,9 @@ func (follower *follower) hasConfirmed(round uint64) bool {
 }
 
 // hasQuorumOf reports whether the leader and the followers that satisfy isMember are a majority.
-func (replica *Replica) hasQuorumOf(isMember func(*follower) bool) bool {
-	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
-		return id == replica.id || isMember(replica.leadership.findFollower(id))
+func (leadership *leadership) hasQuorumOf(isMember func(*follower) bool) bool {
+	return leadership.replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
+		return id == leadership.replica.id || isMember(leadership.findFollower(id))
 	})
 }
 
@@ -213,14 +214,14 @@ func (confirmer *confirmer) sendNodeMessage(to identity.NodeID, kind MessageKind
 // makeConfirmation returns a message with content, whose epoch is zero in a request.
 func makeConfirmation(kind MessageKind, term uint64, content readindex.Reply) *Message {
 	return &Message{
-		Kind: kind, Term: term, Nonce: content.Round.Number, Index: content.Epoch.Number,
+		Kind: kind, Term: term, Round: content.Round.Number, Index: content.Epoch.Number,
 		senderIncarnation: rejoin.Incarnation(content.Epoch.Boot), receiverIncarnation: rejoin.Incarnation(content.Round.Boot),
 	}
 }
 
 func (message *Message) getConfirmation() readindex.Reply {
 	return readindex.Reply{
-		Round: readindex.Round{Boot: identity.BootID(message.receiverIncarnation), Number: message.Nonce},
+		Round: readindex.Round{Boot: identity.BootID(message.receiverIncarnation), Number: message.Round},
 		Epoch: readindex.Epoch{Boot: identity.BootID(message.senderIncarnation), Number: message.Index},
 	}
 }
@@ -243,7 +244,8 @@ func (host *Host) HandleNodeMessage(message *Message) bool {
 
 func (replica *Replica) handleConfirm(message *Message) {
 	round := message.getConfirmation().Round
-	if reply, isConfirmed := replica.host.confirmer.AnswerShardRequest(&replica.grant, replica.getGrantState(), message.Term, round); isConfirmed {
+	reply, isConfirmed := replica.host.confirmer.AnswerShardRequest(&replica.grant, replica.getGrantState(), message.Term, round)
+	if isConfirmed {
 		replica.sendMessage(message.From, makeConfirmation(KindConfirmReply, message.Term, reply))
 	}
 }
@@ -276,13 +278,13 @@ func (replica *Replica) tickConfirmation(now time.Duration) {
 				replica.host.latencies.RecordOverdue(follower.ID.GetNode(), now-confirmation.first.roundStartTime)
 			}
 		}
-		replica.makeAllFollowersEager()
+		replica.leadership.makeAllFollowersEager()
 	}
 }
 
 func (replica *Replica) failUnconfirmedReads(leadership *leadership) {
 	confirmation := &leadership.confirmation
 	for confirmation.firstWithoutRound = nil; confirmation.first != nil; {
-		replica.failRead(confirmation.popRead(), replica.newNotLeaderError())
+		replica.reads.failRead(confirmation.popRead(), replica.newNotLeaderError())
 	}
 }

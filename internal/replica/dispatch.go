@@ -18,7 +18,7 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	}
 	if replica.rejoin.IsIntact() {
 		flags |= flagIntact
-	} else if replica.hasLostData() {
+	} else if replica.rejoin.hasLostData() {
 		flags |= flagDataLoss
 	}
 	if replica.leadership != nil {
@@ -27,7 +27,7 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.host.isDiskFull {
 		flags |= flagDiskFull
 	}
-	if replica.isLagging() {
+	if replica.lag.isLagging() {
 		flags |= flagLagging
 	}
 	return flags
@@ -64,21 +64,21 @@ func (replica *Replica) HandleMessage(message *Message) {
 	case KindConfirm:
 		replica.handleConfirm(message)
 	case KindTimestampRequest:
-		replica.handleTimestampRequest(message)
+		replica.reads.handleTimestampRequest(message)
 	case KindLeaderQuery:
-		replica.handleLeaderQuery(message)
+		replica.election.handleLeaderQuery(message)
 	case KindNotLeader:
-		replica.handleNotLeader(message)
+		replica.election.handleNotLeader(message)
 	case KindProbe:
-		replica.handleProbe(message)
+		replica.rejoin.handleProbe(message)
 	case KindProbeReply:
-		replica.handleProbeReply(message)
+		replica.rejoin.handleProbeReply(message)
 	case KindAdmission:
-		replica.handleAdmission(message)
+		replica.rejoin.handleAdmission(message)
 	case KindTermRequest:
-		replica.handleTermRequest(message)
+		replica.rejoin.handleTermRequest(message)
 	case KindNomination:
-		replica.handleNomination(message)
+		replica.rejoin.handleNomination(message)
 	case KindApplied:
 		replica.handleApplied(message)
 	case KindErased:
@@ -93,26 +93,28 @@ func (replica *Replica) HandleMessage(message *Message) {
 func (replica *Replica) handleRaftMessage(message *Message) {
 	switch messageType := message.Raft.Type; {
 	case messageType == raft.Vote:
-		replica.handleVoteRequest(message)
+		replica.rejoin.handleVoteRequest(message)
 		return
 	case messageType == raft.VoteResponse && !message.Raft.IsRejected:
-		replica.handleVote(message)
+		replica.rejoin.handleVote(message)
 		return
-	case !replica.acceptsRaftMessage(message):
+	case !replica.rejoin.acceptsRaftMessage(message):
 		return
 	}
 	switch message.Raft.Type {
 	case raft.AppendResponse, raft.HeartbeatResponse:
-		replica.recordFollowerResponse(message)
+		if replica.leadership != nil {
+			replica.leadership.recordFollowerResponse(message)
+		}
 	case raft.Append, raft.Heartbeat:
 		replica.isLazy = message.hasFlag(flagLazy)
 		if !replica.observeLeaderMessage(message) {
 			return
 		}
 	case raft.PreVote:
-		replica.observeCandidate(&message.Raft)
+		replica.election.observeCandidate(&message.Raft)
 	case raft.TimeoutNow:
-		if !replica.acceptsTransfer() {
+		if !replica.election.acceptsTransfer() {
 			return
 		}
 	}

@@ -18,8 +18,9 @@ const (
 	leaderQueryInterval = 200 * time.Millisecond
 )
 
-// electionState is a replica's state while it looks for a leader.
-type electionState struct {
+// elector watches a replica's leader, and campaigns when it has none.
+type elector struct {
+	replica  *Replica
 	timer    env.Timer
 	schedule election.Schedule
 	// rank is the replica's in the order of succession of its last leader.
@@ -42,7 +43,7 @@ func (replica *Replica) handleLeaderChange() {
 		replica.election.leaderChangeTime = replica.host.Loop.GetMonotonicTime()
 	}
 	replica.leaderID, replica.isLazy = replica.raft.GetLeader(), false
-	replica.watchLeader(replica.leaderID.GetNode())
+	replica.election.watchLeader(replica.leaderID.GetNode())
 	isLeader := replica.raft.GetRole() == raft.Leader
 	if replica.leadership != nil && (!isLeader || replica.leadership.term != replica.raft.GetTerm()) {
 		replica.stopLeading()
@@ -51,55 +52,58 @@ func (replica *Replica) handleLeaderChange() {
 		replica.startLeading()
 	}
 	if replica.leaderID != 0 {
-		replica.cancelCampaign()
+		replica.election.cancelCampaign()
 		replica.election.schedule.Stop()
 		replica.election.recoveryCount = 0
-		replica.repeatTimestampRequest()
+		replica.reads.repeatTimestampRequest()
 	} else if replica.raft.GetRole() == raft.Candidate {
 		replica.election.schedule.Yield(0, replica.raft.GetTerm(), true, replica.host.Loop.GetMonotonicTime())
 	}
 	// A delayed message from a failed leader must not suppress the election.
-	if !replica.hasLiveLeader() && replica.election.timer == nil {
-		replica.scheduleCampaign(replica.getCampaignDelay())
+	if !replica.election.hasLiveLeader() && replica.election.timer == nil {
+		replica.election.scheduleCampaign(replica.election.getCampaignDelay())
 	}
 	replica.host.Listener.OnRouteChanged(replica)
 }
 
 // watchLeader watches node in place of the previous one, unless it is zero. The descriptor may lack the
 // leader, and the failure detector may not have seen its boot yet; either would hide its failure.
-func (replica *Replica) watchLeader(node identity.NodeID) {
+func (elector *elector) watchLeader(node identity.NodeID) {
 	if node != 0 {
-		replica.host.Liveness.Watch(node)
+		elector.replica.host.Liveness.Watch(node)
 	}
-	if previous := replica.election.watchedLeader; previous != 0 {
-		replica.host.Liveness.Unwatch(previous)
+	if previous := elector.watchedLeader; previous != 0 {
+		elector.replica.host.Liveness.Unwatch(previous)
 	}
-	replica.election.watchedLeader = node
+	elector.watchedLeader = node
 }
 
 // scaleElectionTimeout is for the elections without a PreVote, which interrupt a leader or another election.
 // It also allows for the recent stalls of most nodes.
-func (replica *Replica) scaleElectionTimeout(timeout time.Duration, failureCount int) time.Duration {
-	latency := max(replica.host.Log.EstimateSyncDuration(), replica.host.Liveness.GetRoundTrip(), replica.getStallAllowance())
+func (elector *elector) scaleElectionTimeout(timeout time.Duration, failureCount int) time.Duration {
+	latency := max(elector.replica.host.Log.EstimateSyncDuration(), elector.replica.host.Liveness.GetRoundTrip(),
+		elector.getStallAllowance())
 	return election.ScaleTimeout(timeout, failureCount, latency)
 }
 
 // getStallAllowance returns what a timeout adds for one round trip. It is zero unless most nodes
 // stall for so long that the failure detector's timeout grows.
-func (replica *Replica) getStallAllowance() time.Duration {
-	return replica.host.Liveness.GetTimeout() - liveness.Timeout
+func (elector *elector) getStallAllowance() time.Duration {
+	return elector.replica.host.Liveness.GetTimeout() - liveness.Timeout
 }
 
 // getCampaignDelay puts a replica that should not lead last. It still campaigns: it may have the only complete log.
-func (replica *Replica) getCampaignDelay() time.Duration {
-	rank := replica.election.rank
-	if replica.isLagging() || !replica.host.Liveness.CanLead(replica.host.Node) {
+func (elector *elector) getCampaignDelay() time.Duration {
+	replica := elector.replica
+	rank := elector.rank
+	if replica.lag.isLagging() || !replica.host.Liveness.CanLead(replica.host.Node) {
 		rank += ineligibleRank
 	}
 	return election.ComputeDelay(rank, replica.host.Liveness.GetRoundTrip())
 }
 
-func (replica *Replica) hasLiveLeader() bool {
+func (elector *elector) hasLiveLeader() bool {
+	replica := elector.replica
 	return replica.leaderID != 0 && replica.isLive(replica.leaderID)
 }
 
@@ -107,32 +111,34 @@ func (replica *Replica) isPreferred(left, right identity.ReplicaID) bool {
 	return election.IsPreferred(replica.shardID, left, right)
 }
 
-func (replica *Replica) cancelCampaign() {
-	if replica.election.timer != nil {
-		replica.election.timer.Cancel()
-		replica.election.timer = nil
+func (elector *elector) cancelCampaign() {
+	if elector.timer != nil {
+		elector.timer.Cancel()
+		elector.timer = nil
 	}
 }
 
-func (replica *Replica) scheduleCampaign(delay time.Duration) {
-	replica.cancelCampaign()
+func (elector *elector) scheduleCampaign(delay time.Duration) {
+	replica := elector.replica
+	elector.cancelCampaign()
 	if replica.rejoin.IsCurrent() {
-		replica.election.schedule.Start(replica.host.Loop.GetMonotonicTime())
-		replica.election.timer = replica.host.Loop.Schedule(delay, replica.handleCampaignTimer)
+		elector.schedule.Start(replica.host.Loop.GetMonotonicTime())
+		elector.timer = replica.host.Loop.Schedule(delay, elector.handleCampaignTimer)
 	}
 }
 
-func (replica *Replica) handleCampaignTimer() {
-	if replica.election.timer = nil; replica.isClosed || replica.hasLiveLeader() || !replica.rejoin.IsCurrent() {
+func (elector *elector) handleCampaignTimer() {
+	replica := elector.replica
+	if elector.timer = nil; replica.isClosed || elector.hasLiveLeader() || !replica.rejoin.IsCurrent() {
 		return
 	}
-	host, schedule := replica.host, &replica.election.schedule
+	host, schedule := replica.host, &elector.schedule
 	action, delay := schedule.HandleTimer(election.View{
 		Now: host.Loop.GetMonotonicTime(), RoundTrip: host.Liveness.GetRoundTrip(), SyncDuration: host.Log.EstimateSyncDuration(),
 		FailedTermCount: int(replica.raft.GetTerm()-replica.getCommitTerm()) - 1, IsCampaigning: replica.raft.GetRole() != raft.Follower,
 		IsCandidateLive: replica.isLive(schedule.GetCandidate()), Jitter: host.Random.Float64(),
 	})
-	replica.election.timer = host.Loop.Schedule(delay, replica.handleCampaignTimer)
+	elector.timer = host.Loop.Schedule(delay, elector.handleCampaignTimer)
 	switch action {
 	case election.Wait:
 	case election.RepeatRequests:
@@ -147,14 +153,15 @@ func (replica *Replica) handleCampaignTimer() {
 }
 
 // forgetLeader lets the replica vote, and schedules its own campaign.
-func (replica *Replica) forgetLeader() {
-	replica.scheduleCampaign(replica.getCampaignDelay())
-	replica.raft.ForgetLeader()
-	replica.observeRaft()
+func (elector *elector) forgetLeader() {
+	elector.scheduleCampaign(elector.getCampaignDelay())
+	elector.replica.raft.ForgetLeader()
+	elector.replica.observeRaft()
 }
 
 // isBetterCandidate compares the sender of request with this replica.
-func (replica *Replica) isBetterCandidate(request *raft.Message) bool {
+func (elector *elector) isBetterCandidate(request *raft.Message) bool {
+	replica := elector.replica
 	order := cmp.Or(cmp.Compare(request.LogTerm, replica.raft.GetLastTerm()), cmp.Compare(request.Index, replica.raft.GetLastIndex()))
 	return order > 0 || order == 0 && replica.isPreferred(request.From, replica.id)
 }
@@ -169,30 +176,31 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 	switch {
 	case replica.isClosed:
 	case replica.leadership != nil:
-		replica.handleFollowerEvent(peer.GetReplicaID(), event)
+		replica.leadership.handleFollowerEvent(peer.GetReplicaID(), event)
 	case hasFailed && node == replica.leaderID.GetNode():
-		replica.forgetLeader()
+		replica.election.forgetLeader()
 	}
 }
 
 // observeLeaderMessage reports whether Raft may step an append or a heartbeat.
 func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
 	replica.election.rank = message.rank
-	replica.observeLeaderCommit(message.Raft.CommitIndex)
+	replica.lag.observeLeaderCommit(message.Raft.CommitIndex)
 	replica.fence.recordLeaderFloor(message.Raft.Term, message.Floor)
 	// A leader that can send but not receive would interrupt each election of its successor.
 	if message.Raft.Term <= replica.raft.GetTerm() && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
 		return false
 	}
-	return message.Raft.Type != raft.Append || !replica.refusesEntries()
+	return message.Raft.Type != raft.Append || !replica.lag.refusesEntries()
 }
 
 // observeCandidate runs before Raft steps a PreVote or a vote request.
-func (replica *Replica) observeCandidate(request *raft.Message) {
+func (elector *elector) observeCandidate(request *raft.Message) {
+	replica := elector.replica
 	term, isVote := replica.raft.GetTerm(), request.Type == raft.Vote
 	switch {
 	case replica.leadership != nil:
-		replica.sendHeartbeat(request.From)
+		replica.leadership.sendHeartbeat(request.From)
 	case replica.leaderID == request.From && request.Term > term:
 		replica.raft.ForgetLeader()
 	case replica.leaderID != 0:
@@ -203,9 +211,9 @@ func (replica *Replica) observeCandidate(request *raft.Message) {
 	}
 	// Of two candidates whose PreVotes cross, the worse yields, so that they do not split the vote.
 	canWin := request.Term > term && replica.raft.IsLogUpToDate(request.Index, request.LogTerm) &&
-		(replica.raft.GetRole() != raft.PreCandidate || replica.isBetterCandidate(request))
+		(replica.raft.GetRole() != raft.PreCandidate || elector.isBetterCandidate(request))
 	now := replica.host.Loop.GetMonotonicTime()
-	if (canWin || isVote && request.Term >= term) && replica.election.schedule.Yield(request.From, request.Term, isVote, now) {
+	if (canWin || isVote && request.Term >= term) && elector.schedule.Yield(request.From, request.Term, isVote, now) {
 		replica.raft.ForgetLeader()
 	}
 }
@@ -226,24 +234,25 @@ func (replica *Replica) QueryLeader() {
 	}
 }
 
-func (replica *Replica) handleLeaderQuery(message *Message) {
+func (elector *elector) handleLeaderQuery(message *Message) {
+	replica := elector.replica
 	if replica.leadership != nil {
-		replica.sendHeartbeat(message.From)
+		replica.leadership.sendHeartbeat(message.From)
 	} else {
 		replica.sendMessage(message.From, &Message{Kind: KindNotLeader, Term: message.Term})
 	}
 }
 
-func (replica *Replica) handleNotLeader(message *Message) {
-	if message.From == replica.leaderID && message.Term == replica.raft.GetTerm() {
-		replica.forgetLeader()
+func (elector *elector) handleNotLeader(message *Message) {
+	if message.From == elector.replica.leaderID && message.Term == elector.replica.raft.GetTerm() {
+		elector.forgetLeader()
 	}
 }
 
 func (replica *Replica) handleMissing(message *Message) {
 	if message.From == replica.leaderID {
-		replica.forgetLeader()
-	} else if replica.leadership != nil || replica.isLongWithoutLeader() {
+		replica.election.forgetLeader()
+	} else if replica.leadership != nil || replica.election.isLongWithoutLeader() {
 		replica.host.Listener.OnSnapshotNeeded(replica, message.From)
 	}
 }

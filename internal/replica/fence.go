@@ -99,7 +99,7 @@ func (replica *Replica) QueryLeaderFloor(campaignTerm uint64) {
 		fence.queryTerm, fence.queriedFloor, fence.queryTime = term, replica.host.GetFloor(), now
 	}
 	// The timeout doubles with each term that has committed nothing, so that slow elections finish.
-	timeout := replica.scaleElectionTimeout(floorQueryTimeout, int(term-replica.getCommitTerm())-1)
+	timeout := replica.election.scaleElectionTimeout(floorQueryTimeout, int(term-replica.getCommitTerm())-1)
 	if term == campaignTerm && now-fence.queryTime >= timeout {
 		replica.host.stats.Campaigns++
 		replica.raft.ForceElection(term + 1)

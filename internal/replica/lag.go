@@ -10,8 +10,9 @@ import "time"
 // LagThreshold is the lag from which a replica is lagging.
 const LagThreshold = time.Second
 
-// lagState measures how long a replica takes to apply an entry after it learns of its commit.
-type lagState struct {
+// lagMonitor measures how long a replica takes to apply an entry after it learns of its commit.
+type lagMonitor struct {
+	replica *Replica
 	// leaderCommitIndex is the highest commit index that a leader has stated. It may be beyond the log.
 	leaderCommitIndex uint64
 	// sampleIndex was known to be committed at sampleTime, and is not yet applied. It is zero if there is none.
@@ -21,35 +22,37 @@ type lagState struct {
 	lastDelay, lag time.Duration
 }
 
-func (replica *Replica) isLagging() bool { return replica.lag.lag >= LagThreshold }
+func (monitor *lagMonitor) isLagging() bool { return monitor.lag >= LagThreshold }
 
-func (replica *Replica) observeLeaderCommit(index uint64) {
-	if index > replica.lag.leaderCommitIndex {
-		replica.lag.leaderCommitIndex = index
-		replica.requestDeferredWork()
+func (monitor *lagMonitor) observeLeaderCommit(index uint64) {
+	if index > monitor.leaderCommitIndex {
+		monitor.leaderCommitIndex = index
+		monitor.replica.requestDeferredWork()
 	}
 }
 
 // refusesEntries holds while a replica that cannot keep up has a full log. Entries that wait to be applied cannot
 // be truncated. A catch-up arrives faster than its lag can be measured, so more than one job's entries count too.
-func (replica *Replica) refusesEntries() bool {
-	return (replica.isLagging() || replica.apply.newBytes >= maxApplyingBytes) &&
+func (monitor *lagMonitor) refusesEntries() bool {
+	replica := monitor.replica
+	return (monitor.isLagging() || replica.apply.newBytes >= maxApplyingBytes) &&
 		replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 
-func (replica *Replica) measureLag(now time.Duration) {
-	state, appliedIndex := &replica.lag, replica.state.AppliedIndex
-	commitIndex := max(state.leaderCommitIndex, replica.raft.GetCommitIndex())
+func (monitor *lagMonitor) measureLag(now time.Duration) {
+	replica := monitor.replica
+	appliedIndex := replica.state.AppliedIndex
+	commitIndex := max(monitor.leaderCommitIndex, replica.raft.GetCommitIndex())
 	if appliedIndex >= commitIndex {
-		*state = lagState{leaderCommitIndex: state.leaderCommitIndex}
+		*monitor = lagMonitor{replica: replica, leaderCommitIndex: monitor.leaderCommitIndex}
 		return
 	}
-	if appliedIndex >= state.sampleIndex {
-		if state.sampleIndex != 0 {
-			state.lastDelay = now - state.sampleTime
+	if appliedIndex >= monitor.sampleIndex {
+		if monitor.sampleIndex != 0 {
+			monitor.lastDelay = now - monitor.sampleTime
 		}
-		state.sampleIndex, state.sampleTime = commitIndex, now
+		monitor.sampleIndex, monitor.sampleTime = commitIndex, now
 	}
-	state.lag = max(state.lastDelay, now-state.sampleTime)
+	monitor.lag = max(monitor.lastDelay, now-monitor.sampleTime)
 	replica.requestDeferredWork()
 }

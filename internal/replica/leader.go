@@ -6,14 +6,12 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/readindex"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
-	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -32,6 +30,7 @@ const (
 
 // leadership is the state of one term as leader.
 type leadership struct {
+	replica   *Replica
 	term      uint64
 	followers []*follower
 	// isMoving is set while a replica is not a plain voter.
@@ -41,21 +40,10 @@ type leadership struct {
 	// hadUnfinishedWork is whether the last state given to OnLeaderState had any.
 	hadUnfinishedWork bool
 
-	batch    shard.EntryBuilder
-	batched  []proposal
-	proposed []proposedEntry
-	// spareProposals is an empty array for the next batch.
-	spareProposals []proposal
-	admission      admissionState
-	// isBatchDue is set if batched does not wait for env.PhaseBatch.
-	isBatchDue bool
-	// crossShardCount counts the batched and proposed commands that add a prepared write.
-	crossShardCount int
-	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
-	requestedTimestamp hlc.Timestamp
+	proposer proposer
 	// isUrgent asks to announce the commit of the entries up to the end of this cycle.
 	isUrgent bool
-	// hasLazyFollowers is set while the leader's neighbors are enough for a prompt majority.
+	// hasLazyFollowers is set while the leader's neighbors are enough for a majority.
 	hasLazyFollowers bool
 	hedge            flow.Hedge
 
@@ -111,10 +99,12 @@ func (replica *Replica) startLeading() {
 	replica.host.stats.ElectionsWon++
 	replica.logger.Debug("became leader", "term", replica.raft.GetTerm())
 	now := replica.host.Loop.GetMonotonicTime()
-	replica.leadership = &leadership{term: replica.raft.GetTerm(), isUrgent: true, commitTime: now}
-	replica.updateFollowers()
+	replica.leadership = &leadership{
+		replica: replica, proposer: proposer{replica: replica}, term: replica.raft.GetTerm(), isUrgent: true, commitTime: now,
+	}
+	replica.leadership.updateFollowers()
 	replica.markChanged()
-	replica.stepRejoin(rejoin.LeadershipStarted{})
+	replica.rejoin.stepRejoin(rejoin.LeadershipStarted{})
 }
 
 // stopLeading fails the requests that depend on the leadership, if there is one.
@@ -124,7 +114,7 @@ func (replica *Replica) stopLeading() {
 		return
 	}
 	replica.leadership, replica.election.rank = nil, unrankedRank
-	replica.releaseSuccessor(leadership)
+	leadership.releaseSuccessor()
 	replica.host.balanceSuccessors(leadership)
 	replica.rejoin.Step(&rejoin.View{}, rejoin.LeadershipEnded{})
 	if replica.raft.GetTerm() == leadership.term {
@@ -133,13 +123,14 @@ func (replica *Replica) stopLeading() {
 	if leadership.isReady {
 		replica.host.Listener.OnLeadershipLost(replica)
 	}
-	replica.failProposals(leadership)
+	leadership.proposer.failProposals()
 	replica.failUnconfirmedReads(leadership)
 }
 
 // updateFollowers makes the leader's followers match the descriptor.
-func (replica *Replica) updateFollowers() {
-	leadership, peers, now := replica.leadership, replica.state.Descriptor.Replicas, replica.host.Loop.GetMonotonicTime()
+func (leadership *leadership) updateFollowers() {
+	replica := leadership.replica
+	peers, now := replica.state.Descriptor.Replicas, replica.host.Loop.GetMonotonicTime()
 	var followers []*follower
 	storage := make([]follower, len(peers)) // Adjacent followers take fewer cache misses.
 	for position, peer := range peers {
@@ -155,79 +146,80 @@ func (replica *Replica) updateFollowers() {
 	}
 	leadership.followers = followers
 	leadership.isMoving = slices.ContainsFunc(peers, func(peer *pb.ReplicaDescriptor) bool { return peer.Role != roleVoter })
-	replica.chooseNeighbors()
+	leadership.chooseNeighbors()
 }
 
-func (replica *Replica) recordFollowerResponse(message *Message) {
-	follower, response := replica.leadership.findFollower(message.From), &message.Raft
-	if follower == nil || response.Term != replica.leadership.term {
+func (leadership *leadership) recordFollowerResponse(message *Message) {
+	follower, response := leadership.findFollower(message.From), &message.Raft
+	if follower == nil || response.Term != leadership.term {
 		return
 	}
 	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
 	follower.isDiskFull, follower.isLagging = message.hasFlag(flagDiskFull), message.hasFlag(flagLagging)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
-		follower.progressTime = replica.host.Loop.GetMonotonicTime()
+		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()
 		if follower.sampleIndex != 0 && response.Index >= follower.sampleIndex {
-			replica.host.latencies.RecordLatency(follower.ID.GetNode(), follower.progressTime-follower.sampleTime)
+			leadership.replica.host.latencies.RecordLatency(follower.ID.GetNode(), follower.progressTime-follower.sampleTime)
 			follower.sampleIndex = 0
 		}
 	}
 }
 
 // advanceLeader proposes, confirms and sends the work of a cycle. Each step's listeners may end the leadership.
-func (replica *Replica) advanceLeader() {
-	leadership := replica.leadership
-	isProposalDue := leadership.isBatchDue || leadership.requestedTimestamp > replica.highestLogTimestamp
+func (leadership *leadership) advanceLeader() {
+	replica := leadership.replica
+	isProposalDue := leadership.proposer.isBatchDue || leadership.proposer.requestedTimestamp > replica.highestLogTimestamp
 	if isProposalDue {
-		replica.chooseEagerFollowers()
-		replica.proposeBatch()
+		leadership.chooseEagerFollowers()
+		leadership.proposer.proposeBatch()
 	}
-	if replica.advanceRejoin(); replica.leadership != nil {
+	if replica.rejoin.advanceRejoin(); replica.leadership != nil {
 		replica.requestTick()
-		replica.advanceMembership()
+		leadership.advanceMembership()
 	}
 	if replica.leadership != nil && leadership.isUrgent {
 		leadership.isUrgent = false
 		replica.raft.AnnounceCommit()
 	}
-	if replica.sendAppends(); replica.leadership != nil {
+	if leadership.sendAppends(); replica.leadership != nil {
 		replica.startConfirmation()
 	}
 }
 
 // sendHeartbeat sends a follower its held entries, and a heartbeat.
-func (replica *Replica) sendHeartbeat(to identity.ReplicaID) {
-	if follower := replica.leadership.findFollower(to); follower != nil {
+func (leadership *leadership) sendHeartbeat(to identity.ReplicaID) {
+	if follower := leadership.findFollower(to); follower != nil {
 		if follower.batch.IsHeld() {
-			replica.releaseAppends(follower, false)
+			leadership.releaseAppends(follower, false)
 		}
-		replica.raft.SendHeartbeat(follower.Progress)
+		leadership.replica.raft.SendHeartbeat(follower.Progress)
 	}
 }
 
-func (replica *Replica) handleFollowerEvent(id identity.ReplicaID, event liveness.Event) {
+func (leadership *leadership) handleFollowerEvent(id identity.ReplicaID, event liveness.Event) {
+	replica := leadership.replica
 	replica.requestTick()
-	follower := replica.leadership.findFollower(id)
+	follower := leadership.findFollower(id)
 	if follower == nil {
-		replica.transferIfIneligible()
+		leadership.transferIfIneligible()
 		return
 	}
-	replica.chooseNeighbors()
+	leadership.chooseNeighbors()
 	switch event {
 	case liveness.EventDown:
 		replica.raft.ReportUnreachable(follower.Progress)
-		replica.makeAllFollowersEager()
+		leadership.makeAllFollowersEager()
 	case liveness.EventUp, liveness.EventRestarted:
 		replica.raft.ReportUnreachable(follower.Progress)
 		follower.isVerified, follower.needsHeartbeat, follower.commitIndex = false, true, 0
-		replica.sendHeartbeat(id)
+		leadership.sendHeartbeat(id)
 	}
 }
 
 // tickLeader sends heartbeats to followers that lag, and keeps ticking until none does.
-func (replica *Replica) tickLeader(now time.Duration) {
-	leadership := replica.leadership
+func (leadership *leadership) tickLeader(now time.Duration) {
+	replica := leadership.replica
 	lastIndex, commitIndex := replica.raft.GetLastIndex(), replica.raft.GetCommitIndex()
 	for _, follower := range leadership.followers {
 		isHealthy := follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
@@ -248,7 +240,7 @@ func (replica *Replica) tickLeader(now time.Duration) {
 		if now-follower.progressTime >= heartbeatDelay {
 			// A heartbeat that only carries the commit index is not worth a packet.
 			follower.progressTime, replica.isLazy = now, isHealthy && follower.MatchIndex == lastIndex
-			replica.sendHeartbeat(follower.ID)
+			leadership.sendHeartbeat(follower.ID)
 			replica.isLazy = false
 		}
 	}
@@ -257,27 +249,27 @@ func (replica *Replica) tickLeader(now time.Duration) {
 	}
 	// A target drops the request while it may not lead.
 	replica.raft.TransferLeadership(replica.raft.GetTransferTarget())
-	if replica.tickQuorum(now); replica.leadership == nil {
+	if leadership.tickQuorum(now); replica.leadership == nil {
 		return
 	}
 	if commitIndex < lastIndex {
 		replica.requestTick()
 	}
 	replica.tickConfirmation(now)
-	replica.advanceMembership()
-	replica.transferIfIneligible()
+	leadership.advanceMembership()
+	leadership.transferIfIneligible()
 	leadership.tickCommitIndex = commitIndex
 }
 
 // tickQuorum advances the timeout that ends a transfer or the term, while the shard makes no progress.
-func (replica *Replica) tickQuorum(now time.Duration) {
-	leadership := replica.leadership
-	interval := replica.getStallAllowance() / quorumCheckTicks
+func (leadership *leadership) tickQuorum(now time.Duration) {
+	replica := leadership.replica
+	interval := replica.election.getStallAllowance() / quorumCheckTicks
 	switch {
 	case replica.raft.GetTransferTarget() != 0 || !replica.state.Descriptor.HasQuorum(replica.isLive):
 	case now-leadership.commitTime < heartbeatDelay && !leadership.confirmation.isOverdue(now, heartbeatDelay):
 		return
-	case replica.hasQuorumOf(replica.canVote):
+	case leadership.hasQuorumOf(leadership.canVote):
 		interval = max(interval, busyQuorumTickInterval)
 		// A response may show that a later term has begun.
 		for _, follower := range leadership.followers {
@@ -298,8 +290,8 @@ func (replica *Replica) tickQuorum(now time.Duration) {
 	replica.observeRaft()
 }
 
-func (replica *Replica) canVote(follower *follower) bool {
-	return follower.isVerified && replica.isLive(follower.ID)
+func (leadership *leadership) canVote(follower *follower) bool {
+	return follower.isVerified && leadership.replica.isLive(follower.ID)
 }
 
 func (replica *Replica) isLive(id identity.ReplicaID) bool {
@@ -325,4 +317,32 @@ func (replica *Replica) GetReplicatedIndex() uint64 {
 		}
 	}
 	return index
+}
+
+// reportApply answers the proposals that job has applied. Each listener may end the leadership.
+func (replica *Replica) reportApply(job *applyJob) {
+	if replica.leadership != nil {
+		replica.leadership.reportLeaderState()
+	}
+	for index := 0; index < len(job.outcome.Results) && replica.leadership != nil; index++ {
+		replica.leadership.proposer.deliverResults(job.entries[index], job.outcome.Results[index])
+	}
+	if replica.leadership != nil {
+		replica.leadership.proposer.resumeProposals()
+	}
+}
+
+// reportLeaderState tells the listener about a new leadership and about unfinished work.
+func (leadership *leadership) reportLeaderState() {
+	replica := leadership.replica
+	state := replica.state
+	if state.AppliedTerm != leadership.term || replica.requestFirstTimestamp() {
+		return
+	}
+	hasUnfinishedWork := len(state.Pending)+len(state.Prepared)+len(state.Receipts) > 0
+	isReportable := !leadership.isReady || hasUnfinishedWork || leadership.hadUnfinishedWork
+	leadership.isReady, leadership.hadUnfinishedWork = true, hasUnfinishedWork
+	if isReportable {
+		replica.host.Listener.OnLeaderState(replica)
+	}
 }

@@ -90,16 +90,17 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
 	replica.earlyDescriptor = nil
 	replica.watchPeers(previous, replica.state.Descriptor)
 	if replica.leadership != nil {
-		replica.updateFollowers()
-		replica.announceMembership(previous)
+		replica.leadership.updateFollowers()
+		replica.leadership.announceMembership(previous)
 	} else if replica.hasLeft(replica.leaderID) {
 		// Its messages are ignored from now on, even the one that says that it stepped down.
-		replica.forgetLeader()
+		replica.election.forgetLeader()
 	}
 }
 
 // announceMembership contacts the replicas that a change has added or removed, which Raft does not.
-func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
+func (leadership *leadership) announceMembership(previous *pb.ShardDescriptor) {
+	replica := leadership.replica
 	current := replica.state.Descriptor
 	for _, peer := range previous.Replicas {
 		if peer.GetReplicaID() != replica.id && current.FindReplica(peer.GetNode()).GetId() != peer.Id {
@@ -108,7 +109,7 @@ func (replica *Replica) announceMembership(previous *pb.ShardDescriptor) {
 	}
 	for _, peer := range current.Replicas {
 		if previous.FindReplica(peer.GetNode()) == nil {
-			replica.sendHeartbeat(peer.GetReplicaID())
+			leadership.sendHeartbeat(peer.GetReplicaID())
 		}
 	}
 }
@@ -125,22 +126,24 @@ func (replica *Replica) checkDescriptorChange() *pb.Error {
 }
 
 // proposeDescriptorChange proposes command as an entry of its own. checkDescriptorChange has passed.
-func (replica *Replica) proposeDescriptorChange(command *shardpb.Command, done func(*pb.Error)) {
-	replica.proposeBatch()
-	replica.leadership.batch.AddCommand(command)
-	replica.leadership.batched = append(replica.leadership.batched, proposal{done: func(result shard.Result) { done(result.Error) }})
-	replica.host.proposalBytes += replica.leadership.batch.GetSize()
-	replica.leadership.isUrgent = true
-	replica.proposeEntry(replica.finishEntry())
+func (proposer *proposer) proposeDescriptorChange(command *shardpb.Command, done func(*pb.Error)) {
+	proposer.proposeBatch()
+	proposer.batch.AddCommand(command)
+	proposer.batched = append(proposer.batched, proposal{done: func(result shard.Result) { done(result.Error) }})
+	proposer.replica.host.proposalBytes += proposer.batch.GetSize()
+	proposer.replica.leadership.isUrgent = true
+	proposer.proposeEntry(proposer.finishEntry())
 }
 
-func (replica *Replica) proposeReplicas(replicas []*pb.ReplicaDescriptor, done func(*pb.Error)) {
-	descriptor := replica.state.Descriptor
-	change := &shardpb.ChangeReplicas{Generation: descriptor.Generation, Replicas: replicas, NextReplicaSequence: descriptor.NextReplicaSequence}
+func (proposer *proposer) proposeReplicas(replicas []*pb.ReplicaDescriptor, done func(*pb.Error)) {
+	descriptor := proposer.replica.state.Descriptor
+	change := &shardpb.ChangeReplicas{
+		Generation: descriptor.Generation, Replicas: replicas, NextReplicaSequence: descriptor.NextReplicaSequence,
+	}
 	for _, peer := range replicas {
 		change.NextReplicaSequence = max(change.NextReplicaSequence, peer.GetReplicaID().GetSequence()+1)
 	}
-	replica.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: change}}, done)
+	proposer.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_ChangeReplicas{ChangeReplicas: change}}, done)
 }
 
 // Split moves [keys[i], keys[i+1]) to the new shard shardIDs[i].
@@ -157,7 +160,7 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 	for _, id := range shardIDs {
 		split.ShardIds = append(split.ShardIds, uint64(id))
 	}
-	replica.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_Split{Split: split}}, done)
+	replica.leadership.proposer.proposeDescriptorChange(&shardpb.Command{Kind: &shardpb.Command_Split{Split: split}}, done)
 }
 
 // AddReplica adds a learner on node, in place of any other learner. The leader then makes it a voter
@@ -168,15 +171,18 @@ func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, repl
 	switch {
 	case failure != nil:
 	case descriptor.Generation != generation:
-		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", descriptor.Generation, generation)
+		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", descriptor.Generation,
+			generation)
 	case findRole(descriptor, roleIncoming) != nil:
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is finishing another move")
 	case descriptor.FindReplica(node) != nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d already has a replica on node %d", replica.shardID, node)
-	case replaces != 0 && (descriptor.FindReplica(replaces.GetNode()).GetReplicaID() != replaces || !descriptor.FindReplica(replaces.GetNode()).IsVoter()):
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d has no voter to replace on node %d", replica.shardID, replaces.GetNode())
+	case replaces != 0 && (descriptor.FindReplica(replaces.GetNode()).GetReplicaID() != replaces ||
+		!descriptor.FindReplica(replaces.GetNode()).IsVoter()):
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d has no voter to replace on node %d", replica.shardID,
+			replaces.GetNode())
 	case findRole(descriptor, roleLearner) != nil:
-		replica.removeLearner(func(failure *pb.Error) {
+		replica.leadership.removeLearner(func(failure *pb.Error) {
 			if failure != nil {
 				done(failure)
 			} else {
@@ -189,25 +195,29 @@ func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, repl
 		done(failure)
 		return
 	}
-	learner := &pb.ReplicaDescriptor{Id: uint64(identity.MakeReplicaID(descriptor.NextReplicaSequence, node)), Role: roleLearner, ReplacesId: uint64(replaces)}
-	replica.proposeReplicas(append(slices.Clip(descriptor.Replicas), learner), done)
+	learner := &pb.ReplicaDescriptor{
+		Id: uint64(identity.MakeReplicaID(descriptor.NextReplicaSequence, node)), Role: roleLearner, ReplacesId: uint64(replaces),
+	}
+	replica.leadership.proposer.proposeReplicas(append(slices.Clip(descriptor.Replicas), learner), done)
 }
 
 // CancelMove makes one attempt to remove the learner, if there is one.
 func (replica *Replica) CancelMove() {
 	if replica.checkDescriptorChange() == nil && findRole(replica.state.Descriptor, roleLearner) != nil {
-		replica.removeLearner(func(*pb.Error) {})
+		replica.leadership.removeLearner(func(*pb.Error) {})
 	}
 }
 
-func (replica *Replica) removeLearner(done func(*pb.Error)) {
-	replicas := slices.Clone(replica.state.Descriptor.Replicas)
-	replica.proposeReplicas(slices.DeleteFunc(replicas, func(peer *pb.ReplicaDescriptor) bool { return peer.Role == roleLearner }), done)
+func (leadership *leadership) removeLearner(done func(*pb.Error)) {
+	replicas := slices.Clone(leadership.replica.state.Descriptor.Replicas)
+	leadership.proposer.proposeReplicas(slices.DeleteFunc(replicas,
+		func(peer *pb.ReplicaDescriptor) bool { return peer.Role == roleLearner }), done)
 }
 
 // advanceMembership takes the next step of a move. A step that fails is taken again later.
-func (replica *Replica) advanceMembership() {
-	if !replica.leadership.isMoving {
+func (leadership *leadership) advanceMembership() {
+	replica := leadership.replica
+	if !leadership.isMoving {
 		return
 	}
 	descriptor := replica.state.Descriptor
@@ -217,18 +227,18 @@ func (replica *Replica) advanceMembership() {
 	}
 	ignoreFailure := func(*pb.Error) {}
 	learner := findRole(descriptor, roleLearner)
-	progress := replica.leadership.findFollower(learner.GetReplicaID())
+	progress := leadership.findFollower(learner.GetReplicaID())
 	switch {
 	case learner == nil && descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing:
-		replica.requestTransfer()
+		leadership.requestTransfer()
 	case learner == nil:
-		replica.proposeReplicas(listReplicasAfterJoint(descriptor), ignoreFailure)
+		leadership.proposer.proposeReplicas(listReplicasAfterJoint(descriptor), ignoreFailure)
 	case !replica.isLive(progress.ID):
 		if replica.host.Loop.GetMonotonicTime()-progress.liveTime >= learnerTimeout {
-			replica.removeLearner(ignoreFailure)
+			leadership.removeLearner(ignoreFailure)
 		}
-	case progress.isVerified && progress.MatchIndex >= replica.leadership.tickCommitIndex:
-		replica.enterJointConfiguration(learner, ignoreFailure)
+	case progress.isVerified && progress.MatchIndex >= leadership.tickCommitIndex:
+		leadership.enterJointConfiguration(learner, ignoreFailure)
 	}
 }
 
@@ -241,7 +251,8 @@ func listReplicasAfterJoint(joint *pb.ShardDescriptor) (replicas []*pb.ReplicaDe
 	return replicas
 }
 
-func (replica *Replica) enterJointConfiguration(learner *pb.ReplicaDescriptor, done func(*pb.Error)) {
+func (leadership *leadership) enterJointConfiguration(learner *pb.ReplicaDescriptor, done func(*pb.Error)) {
+	replica := leadership.replica
 	joint := &pb.ShardDescriptor{}
 	for _, peer := range replica.state.Descriptor.Replicas {
 		role := roleVoter
@@ -254,9 +265,9 @@ func (replica *Replica) enterJointConfiguration(learner *pb.ReplicaDescriptor, d
 		joint.Replicas = append(joint.Replicas, &pb.ReplicaDescriptor{Id: peer.Id, Role: role})
 	}
 	isUsable := func(id identity.ReplicaID) bool {
-		return id == replica.id || (replica.isLive(id) && replica.leadership.findFollower(id).isVerified)
+		return id == replica.id || (replica.isLive(id) && leadership.findFollower(id).isVerified)
 	}
 	if joint.HasQuorum(isUsable) {
-		replica.proposeReplicas(joint.Replicas, done)
+		leadership.proposer.proposeReplicas(joint.Replicas, done)
 	}
 }

@@ -14,7 +14,7 @@ type MessageKind uint8
 const (
 	// KindRaft carries Raft.
 	KindRaft MessageKind = iota + 1
-	// KindConfirm asks whether Term is still current. The receiver's incarnation and Nonce hold the readindex.Round.
+	// KindConfirm asks whether Term is still current. The receiver's incarnation and Round hold the readindex.Round.
 	KindConfirm
 	// KindConfirmReply repeats a KindConfirm whose term is current. The sender's incarnation and Index hold its readindex.Epoch.
 	KindConfirmReply
@@ -40,8 +40,8 @@ const (
 	KindMissing
 	// KindRemoved says that a committed descriptor no longer has the receiver.
 	KindRemoved
-	// KindApplied has the Index and LogTerm of the sender's last applied entry. Nonce is the
-	// generation of its descriptor.
+	// KindApplied has the Index and LogTerm of the sender's last applied entry. Generation is
+	// that of its descriptor.
 	KindApplied
 	// KindErased says that the replica in From has left its shard and was erased.
 	KindErased
@@ -84,10 +84,10 @@ type Message struct {
 	// Floor is that of the sender's node.
 	Floor hlc.Timestamp
 
-	Term, Index, LogTerm, MatchIndex, Nonce uint64
-	Timestamp                               hlc.Timestamp
-	Payload                                 []byte
-	Raft                                    raft.Message
+	Term, Index, LogTerm, MatchIndex, Round, Generation uint64
+	Timestamp                                           hlc.Timestamp
+	Payload                                             []byte
+	Raft                                                raft.Message
 }
 
 func (message *Message) hasFlag(flag messageFlags) bool { return message.flags&flag != 0 }

@@ -53,7 +53,7 @@ func TestTruncatedMessageIsRefused(t *testing.T) {
 
 func FuzzDecodeMessage(f *testing.F) {
 	f.Add(encodeToBytes(makeAppendMessage()))
-	f.Add(encodeToBytes(&Message{Kind: KindAdmission, Term: 6, Index: 9, MatchIndex: 8, LogTerm: 5, Nonce: 99}))
+	f.Add(encodeToBytes(&Message{Kind: KindAdmission, Term: 6, Index: 9, MatchIndex: 8, LogTerm: 5, Round: 99}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		message, err := DecodeMessage(payload)
 		if err != nil {

@@ -14,6 +14,29 @@ import (
 // maxBatchBytes is the size at which a batch of commands becomes an entry before the cycle ends.
 const maxBatchBytes = 512 << 10
 
+// proposer turns the commands of one leadership into entries, and answers them.
+type proposer struct {
+	replica  *Replica
+	batch    shard.EntryBuilder
+	batched  []proposal
+	proposed []proposedEntry
+	// spareProposals is an empty array for the next batch.
+	spareProposals []proposal
+	// isBatchDue is set if batched does not wait for env.PhaseBatch.
+	isBatchDue bool
+	// crossShardCount counts the batched and proposed commands that add a prepared write.
+	crossShardCount int
+	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
+	requestedTimestamp hlc.Timestamp
+
+	// unapplied holds the batched and proposed writes.
+	unapplied sequenceSet
+	// deferred are the proposals that the applied state cannot judge yet.
+	deferred []deferredProposal
+	// gcThreshold is the highest threshold that this leader has proposed.
+	gcThreshold hlc.Timestamp
+}
+
 // proposal is a command that waits for its result: a client's write, or an internal command.
 type proposal struct {
 	write   *pb.WriteRequest
@@ -37,13 +60,13 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		respond(&pb.Response{Error: failure})
 		return
 	}
-	id, admission := shardpb.ConvertRequestID(request.Id), &replica.leadership.admission
-	mustDefer := replica.mustDeferWrite(id)
-	if !mustDefer && replica.answerRetry(id, request, respond) {
+	id, proposer := shardpb.ConvertRequestID(request.Id), &replica.leadership.proposer
+	mustDefer := proposer.mustDeferWrite(id)
+	if !mustDefer && proposer.answerRetry(id, request, respond) {
 		return
 	}
 	isCrossShard := !shard.ContainsWrite(replica.state.Descriptor.GetKeySpan(), request)
-	if failure := replica.checkWrite(request, isCrossShard); failure != nil {
+	if failure := proposer.checkWrite(request, isCrossShard); failure != nil {
 		respond(&pb.Response{Error: failure})
 		return
 	}
@@ -52,24 +75,26 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		return
 	}
 	if mustDefer {
-		replica.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
+		proposer.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
 		return
 	}
-	admission.unapplied.addID(id)
-	previousSize := replica.leadership.batch.GetSize()
-	replica.leadership.batch.AddWrite(request)
-	if replica.leadership.batch.GetSize()-previousSize >= maxBatchBytes {
+	proposer.unapplied.addID(id)
+	previousSize := proposer.batch.GetSize()
+	proposer.batch.AddWrite(request)
+	if proposer.batch.GetSize()-previousSize >= maxBatchBytes {
 		// The answer needs only the ID, and applying may decode a second copy. The original ID may share an allocation with the rest.
-		request = &pb.WriteRequest{Id: &pb.RequestId{ClientId: request.Id.GetClientId(), Sequence: request.Id.GetSequence(), Timestamp: request.Id.GetTimestamp()}}
+		request = &pb.WriteRequest{Id: &pb.RequestId{
+			ClientId: request.Id.GetClientId(), Sequence: request.Id.GetSequence(), Timestamp: request.Id.GetTimestamp(),
+		}}
 	}
-	replica.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
+	proposer.addProposal(proposal{write: request, respond: respond, isCrossShard: isCrossShard}, previousSize)
 }
 
 // Propose proposes an internal command that does not change the descriptor. done runs on the loop.
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
 	failure, prepare := replica.checkLeader(), command.GetPrepare()
 	if failure == nil && prepare != nil {
-		failure = replica.checkPrepare(prepare)
+		failure = replica.leadership.proposer.checkPrepare(prepare)
 	}
 	if failure != nil {
 		done(shard.Result{Error: failure})
@@ -77,27 +102,27 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 	}
 	// Until the leader is ready, an unapplied entry may raise the GC threshold.
 	if prepare != nil && !replica.leadership.isReady {
-		replica.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command})
+		replica.leadership.proposer.deferProposal(deferredProposal{proposal: proposal{done: done}, command: command})
 		return
 	}
-	if advance, admission := command.GetAdvanceGc(), &replica.leadership.admission; advance != nil {
+	if advance, proposer := command.GetAdvanceGc(), &replica.leadership.proposer; advance != nil {
 		oldestRequest, _ := replica.getRequestWindow()
-		advance.RequestThreshold, admission.gcThreshold = uint64(oldestRequest), max(admission.gcThreshold, hlc.Timestamp(advance.Threshold))
+		advance.RequestThreshold, proposer.gcThreshold = uint64(oldestRequest), max(proposer.gcThreshold, hlc.Timestamp(advance.Threshold))
 	}
-	previousSize := replica.leadership.batch.GetSize()
-	replica.leadership.batch.AddCommand(command)
-	replica.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
+	previousSize := replica.leadership.proposer.batch.GetSize()
+	replica.leadership.proposer.batch.AddCommand(command)
+	replica.leadership.proposer.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
 }
 
-func (replica *Replica) addProposal(added proposal, previousSize int) {
-	leadership := replica.leadership
-	leadership.batched = append(leadership.batched, added)
+func (proposer *proposer) addProposal(added proposal, previousSize int) {
+	replica := proposer.replica
+	proposer.batched = append(proposer.batched, added)
 	if added.isCrossShard {
-		leadership.crossShardCount++
+		proposer.crossShardCount++
 	}
-	replica.host.proposalBytes += leadership.batch.GetSize() - previousSize
-	if leadership.batch.GetSize() >= maxBatchBytes {
-		replica.proposeBatch()
+	replica.host.proposalBytes += proposer.batch.GetSize() - previousSize
+	if proposer.batch.GetSize() >= maxBatchBytes {
+		proposer.proposeBatch()
 	}
 	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
 	if host := replica.host; added.write == nil || added.isCrossShard {
@@ -110,48 +135,51 @@ func (replica *Replica) addProposal(added proposal, previousSize int) {
 // closeBatch makes the batched commands an entry in this cycle.
 func (replica *Replica) closeBatch() {
 	if leadership := replica.leadership; leadership != nil {
-		leadership.isBatchDue = len(leadership.batched) > 0
+		leadership.proposer.isBatchDue = len(leadership.proposer.batched) > 0
 	}
 	replica.markChanged()
 }
 
 // proposeBatch turns the batched commands into an entry.
-func (replica *Replica) proposeBatch() {
+func (proposer *proposer) proposeBatch() {
+	replica := proposer.replica
 	switch {
-	case !replica.hasProposal():
+	case !proposer.hasProposal():
 	case !replica.host.Clock.HasReference():
 		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
 	default:
-		replica.proposeEntry(replica.finishEntry())
+		proposer.proposeEntry(proposer.finishEntry())
 	}
 }
 
-func (replica *Replica) hasProposal() bool {
-	leadership := replica.leadership
-	return replica.raft.GetTransferTarget() == 0 && (len(leadership.batched) > 0 || leadership.requestedTimestamp > replica.highestLogTimestamp)
+func (proposer *proposer) hasProposal() bool {
+	return proposer.replica.raft.GetTransferTarget() == 0 &&
+		(len(proposer.batched) > 0 || proposer.requestedTimestamp > proposer.replica.highestLogTimestamp)
 }
 
 // finishEntry stamps the batch, registers its proposals and returns the entry's data.
-func (replica *Replica) finishEntry() []byte {
-	leadership, host := replica.leadership, replica.host
+func (proposer *proposer) finishEntry() []byte {
+	replica := proposer.replica
+	host := replica.host
 	first := max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1,
-		leadership.batch.GetMinTimestamp(), leadership.requestedTimestamp)
-	count := len(leadership.batched)
+		proposer.batch.GetMinTimestamp(), proposer.requestedTimestamp)
+	count := len(proposer.batched)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
 	host.Clock.Observe(replica.highestLogTimestamp)
 	host.stats.ProposedEntries++
 	host.stats.ProposedCommands += uint64(count)
 	if count > 0 {
-		leadership.proposed = append(leadership.proposed, proposedEntry{
-			firstTimestamp: first, proposals: leadership.batched, byteCount: leadership.batch.GetSize(),
+		proposer.proposed = append(proposer.proposed, proposedEntry{
+			firstTimestamp: first, proposals: proposer.batched, byteCount: proposer.batch.GetSize(),
 		})
-		leadership.batched, leadership.spareProposals, leadership.isBatchDue = slices.Grow(leadership.spareProposals, count), nil, false
+		proposer.batched, proposer.spareProposals, proposer.isBatchDue = slices.Grow(proposer.spareProposals, count), nil, false
 	}
-	return leadership.batch.Finish(first)
+	return proposer.batch.Finish(first)
 }
 
 // proposeEntry appends data to the log of a leader that is not transferring its leadership.
-func (replica *Replica) proposeEntry(data []byte) {
+func (proposer *proposer) proposeEntry(data []byte) {
+	replica := proposer.replica
 	replica.raft.Propose(data)
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
@@ -160,29 +188,30 @@ func (replica *Replica) proposeEntry(data []byte) {
 }
 
 // deliverResults answers the proposals of an applied entry, if this leader proposed it.
-func (replica *Replica) deliverResults(entry raft.Entry, results []shard.Result) {
+func (proposer *proposer) deliverResults(entry raft.Entry, results []shard.Result) {
+	replica := proposer.replica
 	leadership := replica.leadership
-	if leadership == nil || len(leadership.proposed) == 0 || entry.Term != leadership.term {
+	if len(proposer.proposed) == 0 || entry.Term != leadership.term {
 		return
 	}
-	head := leadership.proposed[0]
+	head := proposer.proposed[0]
 	if header, _ := shard.ReadEntryHeader(entry); header.FirstTimestamp != head.firstTimestamp {
 		return
 	}
-	if leadership.proposed[0] = (proposedEntry{}); len(leadership.proposed) == 1 {
-		leadership.proposed = leadership.proposed[:0] // The next entry reuses the array.
+	if proposer.proposed[0] = (proposedEntry{}); len(proposer.proposed) == 1 {
+		proposer.proposed = proposer.proposed[:0] // The next entry reuses the array.
 	} else {
-		leadership.proposed = leadership.proposed[1:]
+		proposer.proposed = proposer.proposed[1:]
 	}
 	replica.host.proposalBytes -= head.byteCount
 	responses := make([]pb.Response, len(head.proposals))
 	for index, proposal := range head.proposals {
 		result := results[index]
 		if proposal.isCrossShard {
-			leadership.crossShardCount--
+			proposer.crossShardCount--
 		}
 		if proposal.write != nil {
-			leadership.admission.unapplied.removeID(shardpb.ConvertRequestID(proposal.write.Id))
+			proposer.unapplied.removeID(shardpb.ConvertRequestID(proposal.write.Id))
 		}
 		if result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD {
 			result.Error.Routes = []*pb.Route{replica.GetRoute()}
@@ -198,12 +227,13 @@ func (replica *Replica) deliverResults(entry raft.Entry, results []shard.Result)
 		}
 	}
 	if clear(head.proposals); cap(head.proposals) <= maxRetainedEntryCount {
-		leadership.spareProposals = head.proposals[:0]
+		proposer.spareProposals = head.proposals[:0]
 	}
 }
 
 // failProposals answers the proposals of a leadership that has ended.
-func (replica *Replica) failProposals(leadership *leadership) {
+func (proposer *proposer) failProposals() {
+	replica := proposer.replica
 	failAll := func(proposals []proposal, failure *pb.Error) {
 		for _, proposal := range proposals {
 			if proposal.write == nil {
@@ -213,15 +243,16 @@ func (replica *Replica) failProposals(leadership *leadership) {
 			}
 		}
 	}
-	for _, entry := range leadership.proposed {
+	for _, entry := range proposer.proposed {
 		replica.host.proposalBytes -= entry.byteCount
-		failAll(entry.proposals, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "lost its leadership after logging the write"))
+		failAll(entry.proposals,
+			replica.newRoutingError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "lost its leadership after logging the write"))
 	}
-	if len(leadership.batched) > 0 {
-		replica.host.proposalBytes -= leadership.batch.GetSize()
-		failAll(leadership.batched, replica.newNotLeaderError())
+	if len(proposer.batched) > 0 {
+		replica.host.proposalBytes -= proposer.batch.GetSize()
+		failAll(proposer.batched, replica.newNotLeaderError())
 	}
-	for _, deferred := range leadership.admission.deferred {
+	for _, deferred := range proposer.deferred {
 		replica.host.proposalBytes -= deferred.byteCount
 		failAll([]proposal{deferred.proposal}, replica.newNotLeaderError())
 	}

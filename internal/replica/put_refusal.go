@@ -23,15 +23,15 @@ func (replica *Replica) GetPutRefusal() string {
 			replica.shardID, threshold.ToTime().UTC().Format(time.RFC3339))
 	}
 	if failure == nil {
-		failure = replica.checkWrite(probePut, false)
+		failure = replica.leadership.proposer.checkWrite(probePut, false)
 	}
 	if failure == nil {
-		failure = replica.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount)
+		failure = replica.leadership.proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount)
 	}
 	return failure.GetMessage()
 }
 
 // HasFullDisk reports whether a leader knows of a live replica whose disk is full.
 func (replica *Replica) HasFullDisk() bool {
-	return replica.leadership != nil && replica.checkDiskSpace(probePut) != nil
+	return replica.leadership != nil && replica.leadership.proposer.checkDiskSpace(probePut) != nil
 }

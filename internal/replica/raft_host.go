@@ -27,7 +27,7 @@ func (host raftHost) Append(entries []raft.Entry, state raft.HardState) error {
 	if err != nil {
 		return err
 	}
-	record := host.replica.getRejoinRecord()
+	record := host.replica.rejoin.getRejoinRecord()
 	host.replica.group.Append(entries, raftlog.HardState{
 		Term: state.Term, Vote: uint64(state.Vote), Commit: state.CommitIndex,
 		IsVerified: record.IsIntact, RejoinTimestamp: record.RejoinTimestamp,
@@ -50,7 +50,7 @@ func (host raftHost) Send(raftMessage raft.Message) {
 	replica, message := host.replica, Message{Kind: KindRaft, Raft: raftMessage}
 	switch raftMessage.Type {
 	case raft.Vote:
-		if !replica.addressVoteRequest(&message.Raft) {
+		if !replica.rejoin.addressVoteRequest(&message.Raft) {
 			return
 		}
 	case raft.Append, raft.AppendResponse, raft.Heartbeat, raft.HeartbeatResponse:
@@ -84,12 +84,12 @@ func (replica *Replica) observeRaft() {
 // processChanges runs at the end of a cycle in which the replica had input.
 func (replica *Replica) processChanges() {
 	if replica.leadership != nil {
-		replica.advanceLeader()
+		replica.leadership.advanceLeader()
 	}
 	if replica.raft.StartSync() {
 		replica.host.Log.Sync(replica.finishSyncFunc)
 	}
-	replica.requestApplyIfUrgent()
+	replica.apply.requestApplyIfUrgent()
 }
 
 func (replica *Replica) finishSync() {

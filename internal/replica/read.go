@@ -50,7 +50,9 @@ type read struct {
 // unusedReads holds zeroed reads.
 var unusedReads = sync.Pool{New: func() any { return new(read) }}
 
-type readState struct {
+// readQueue holds the reads that wait for a later state.
+type readQueue struct {
+	replica *Replica
 	waiting []*read
 	// requestedTimestamp is the highest timestamp that this replica has asked its leader for.
 	requestedTimestamp hlc.Timestamp
@@ -61,7 +63,7 @@ type readState struct {
 func (replica *Replica) Read(request *pb.Request, span keyspan.Span, timestamp hlc.Timestamp, respond Responder) {
 	read := unusedReads.Get().(*read)
 	read.request, read.span, read.timestamp, read.respond = request, span, timestamp, respond
-	replica.startRead(read)
+	replica.reads.startRead(read)
 }
 
 // WaitUntilReadable calls done, on the loop, once the state is final for span at timestamp. If
@@ -72,10 +74,11 @@ func (replica *Replica) WaitUntilReadable(span *keyspan.Span, timestamp hlc.Time
 	if span != nil {
 		read.span = *span
 	}
-	replica.startRead(read)
+	replica.reads.startRead(read)
 }
 
-func (replica *Replica) startRead(read *read) {
+func (queue *readQueue) startRead(read *read) {
+	replica := queue.replica
 	host := replica.host
 	read.replica, read.deadline = replica, host.Loop.GetMonotonicTime()+readTimeout
 	host.readCount++
@@ -84,7 +87,8 @@ func (replica *Replica) startRead(read *read) {
 	switch {
 	case host.readCount+int(host.runningReadCount.Load()) > maxReadCount:
 		host.stats.RefusedRequests++
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d reads are in progress", host.Node, maxReadCount)
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d reads are in progress", host.Node,
+			maxReadCount)
 	case read.timestamp == 0:
 		failure = replica.checkLeader()
 	case !replica.rejoin.IsCurrent():
@@ -92,17 +96,17 @@ func (replica *Replica) startRead(read *read) {
 	}
 	switch {
 	case failure != nil:
-		replica.failRead(read, failure)
+		queue.failRead(read, failure)
 	case read.timestamp == 0:
 		replica.requestConfirmation(read)
 	default:
-		replica.advanceRead(read)
+		queue.advanceRead(read)
 	}
 }
 
 // isReadable reports whether read has passed its conditions, and records its progress.
-func (replica *Replica) isReadable(read *read) bool {
-	state := replica.state
+func (queue *readQueue) isReadable(read *read) bool {
+	state := queue.replica.state
 	if state.AppliedIndex < read.index || state.HighestTimestamp < read.timestamp {
 		return false
 	}
@@ -137,19 +141,20 @@ func (read *read) isBlocked(state *shard.State, timestamp hlc.Timestamp) bool {
 }
 
 // advanceRead runs read or makes it wait.
-func (replica *Replica) advanceRead(read *read) {
+func (queue *readQueue) advanceRead(read *read) {
+	replica := queue.replica
 	host := replica.host
 	switch {
 	case replica.isClosed:
-		replica.failRead(read, replica.newNotLeaderError())
-	case !replica.isReadable(read):
-		replica.reads.waiting = append(replica.reads.waiting, read)
-		if read.timestamp > max(replica.state.HighestTimestamp, replica.reads.requestedTimestamp) {
-			replica.requestTimestamp(read.timestamp)
-		} else if replica.leadership == nil && len(replica.reads.waiting) == 1 {
-			replica.repeatTimestampRequest()
+		queue.failRead(read, replica.newNotLeaderError())
+	case !queue.isReadable(read):
+		queue.waiting = append(queue.waiting, read)
+		if read.timestamp > max(replica.state.HighestTimestamp, queue.requestedTimestamp) {
+			queue.requestTimestamp(read.timestamp)
+		} else if replica.leadership == nil && len(queue.waiting) == 1 {
+			queue.repeatTimestampRequest()
 		}
-		replica.requestApply()
+		replica.apply.requestApply()
 		replica.requestTick()
 	case read.done == nil:
 		if host.readyReads = append(host.readyReads, read); len(host.readyReads) == 1 {
@@ -162,16 +167,16 @@ func (replica *Replica) advanceRead(read *read) {
 }
 
 // releaseReads runs the waiting reads that a new state permits.
-func (replica *Replica) releaseReads() {
-	waiting := replica.reads.waiting
-	replica.reads.waiting = nil
+func (queue *readQueue) releaseReads() {
+	waiting := queue.waiting
+	queue.waiting = nil
 	for _, read := range waiting {
-		replica.advanceRead(read)
+		queue.advanceRead(read)
 	}
 }
 
-func (replica *Replica) failRead(read *read, failure *pb.Error) {
-	replica.host.readCount--
+func (queue *readQueue) failRead(read *read, failure *pb.Error) {
+	queue.replica.host.readCount--
 	if read.done != nil {
 		read.done(failure)
 	} else {
@@ -179,33 +184,35 @@ func (replica *Replica) failRead(read *read, failure *pb.Error) {
 	}
 }
 
-func (replica *Replica) tickReads(now time.Duration) {
-	if len(replica.reads.waiting) == 0 {
+func (queue *readQueue) tickReads(now time.Duration) {
+	if len(queue.waiting) == 0 {
 		return
 	}
 	var expired []*read
-	replica.reads.waiting = slices.DeleteFunc(replica.reads.waiting, func(read *read) bool {
+	queue.waiting = slices.DeleteFunc(queue.waiting, func(read *read) bool {
 		if now >= read.deadline {
 			expired = append(expired, read)
 		}
 		return now >= read.deadline
 	})
 	for _, read := range expired {
-		replica.failRead(read, replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "did not reach a final state for the read within %s", readTimeout))
+		queue.failRead(read, queue.replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"did not reach a final state for the read within %s", readTimeout))
 	}
-	replica.repeatTimestampRequest()
-	replica.requestTick()
+	queue.repeatTimestampRequest()
+	queue.replica.requestTick()
 }
 
 // requestTimestamp makes the leader commit an entry at or above timestamp, and say so at once.
-func (replica *Replica) requestTimestamp(timestamp hlc.Timestamp) {
-	replica.reads.requestedTimestamp = max(replica.reads.requestedTimestamp, timestamp)
+func (queue *readQueue) requestTimestamp(timestamp hlc.Timestamp) {
+	replica := queue.replica
+	queue.requestedTimestamp = max(queue.requestedTimestamp, timestamp)
 	if leadership := replica.leadership; leadership != nil {
 		// highestLogTimestamp may be that of an entry which an earlier leader has overwritten.
 		if timestamp > replica.state.HighestTimestamp && replica.state.AppliedIndex == replica.raft.GetLastIndex() {
 			timestamp = max(timestamp, replica.highestLogTimestamp+1)
 		}
-		leadership.requestedTimestamp = max(leadership.requestedTimestamp, timestamp)
+		leadership.proposer.requestedTimestamp = max(leadership.proposer.requestedTimestamp, timestamp)
 		replica.markChanged()
 	} else if replica.leaderID != 0 {
 		replica.sendMessage(replica.leaderID, &Message{Kind: KindTimestampRequest, Term: replica.raft.GetTerm(), Timestamp: timestamp})
@@ -213,23 +220,24 @@ func (replica *Replica) requestTimestamp(timestamp hlc.Timestamp) {
 }
 
 // repeatTimestampRequest asks again for what the waiting reads need, after a loss or an election.
-func (replica *Replica) repeatTimestampRequest() {
+func (queue *readQueue) repeatTimestampRequest() {
 	var timestamp hlc.Timestamp
-	for _, read := range replica.reads.waiting {
+	for _, read := range queue.waiting {
 		timestamp = max(timestamp, read.timestamp)
 	}
 	if timestamp != 0 {
-		replica.reads.requestedTimestamp = 0
-		replica.requestTimestamp(timestamp)
+		queue.requestedTimestamp = 0
+		queue.requestTimestamp(timestamp)
 	}
 }
 
-func (replica *Replica) handleTimestampRequest(message *Message) {
+func (queue *readQueue) handleTimestampRequest(message *Message) {
+	replica := queue.replica
 	if replica.leadership == nil {
 		replica.sendMessage(message.From, &Message{Kind: KindNotLeader, Term: message.Term})
 		return
 	}
 	replica.leadership.isUrgent = true
-	replica.requestTimestamp(message.Timestamp)
-	replica.sendHeartbeat(message.From)
+	queue.requestTimestamp(message.Timestamp)
+	replica.leadership.sendHeartbeat(message.From)
 }

@@ -10,22 +10,24 @@ import (
 
 // PermitRecovery gives the replica an operator's permit for its shard.
 func (replica *Replica) PermitRecovery(permit *pb.RecoveryPermit) {
-	replica.stepRejoin(rejoin.Permit{Participants: rejoin.DecodeParticipants(permit)})
+	replica.rejoin.stepRejoin(rejoin.Permit{Participants: rejoin.DecodeParticipants(permit)})
 }
 
 // sendToPeersAndLeader also reaches a leader that the descriptor lacks.
-func (replica *Replica) sendToPeersAndLeader(message Message) {
+func (driver *rejoinDriver) sendToPeersAndLeader(message Message) {
+	replica := driver.replica
 	replica.broadcastMessage(message)
-	if leader := replica.rejoin.unlistedLeader; leader.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
+	if leader := driver.unlistedLeader; leader.GetSequence() >= replica.state.Descriptor.NextReplicaSequence {
 		replica.sendMessage(leader, &message)
 	}
 }
 
 // sendRejoinMessage encodes a message of the machine. Its boolean fields travel as the sender's status flags.
-func (replica *Replica) sendRejoinMessage(to identity.ReplicaID, event rejoin.Event) {
+func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoin.Event) {
+	replica := driver.replica
 	switch event := event.(type) {
 	case rejoin.Probe:
-		replica.sendToPeersAndLeader(Message{
+		driver.sendToPeersAndLeader(Message{
 			Kind: KindProbe, senderIncarnation: event.Incarnation, Index: event.AdmissionIndex, Timestamp: event.Record.RejoinTimestamp,
 		})
 	case rejoin.ProbeReply:
@@ -46,7 +48,7 @@ func (replica *Replica) sendRejoinMessage(to identity.ReplicaID, event rejoin.Ev
 			Kind: KindAdmission, receiverIncarnation: event.Receiver, Term: event.Term, Index: event.Index,
 			MatchIndex: follower.MatchIndex, LogTerm: matchTerm,
 		})
-		replica.sendHeartbeat(to)
+		replica.leadership.sendHeartbeat(to)
 	case rejoin.Nomination:
 		payload, _ := rejoin.EncodeParticipants(event.Participants).MarshalVT() // It never fails.
 		replica.sendMessage(to, &Message{Kind: KindNomination, Term: event.HighestTerm, Payload: payload})
@@ -57,24 +59,24 @@ func (message *Message) getRejoinRecord() rejoin.Record {
 	return rejoin.Record{IsIntact: message.hasFlag(flagIntact), RejoinTimestamp: message.Timestamp}
 }
 
-func (replica *Replica) handleProbe(message *Message) {
-	if follower := replica.leadership.findFollower(message.From); follower != nil && message.Index == 0 {
+func (driver *rejoinDriver) handleProbe(message *Message) {
+	if follower := driver.replica.leadership.findFollower(message.From); follower != nil && message.Index == 0 {
 		follower.isVerified = false
-		replica.markChanged()
+		driver.replica.markChanged()
 	}
-	replica.stepRejoin(rejoin.Probe{
+	driver.stepRejoin(rejoin.Probe{
 		From: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
 		AdmissionIndex: message.Index, IsLeader: message.hasFlag(flagLeader),
 	})
 }
 
-func (replica *Replica) handleProbeReply(message *Message) {
+func (driver *rejoinDriver) handleProbeReply(message *Message) {
 	var membership shardpb.Membership
 	if err := membership.UnmarshalVT(message.Payload); err != nil {
-		replica.logger.Warn("ignoring a malformed probe reply", "node", message.From.GetNode(), "error", err)
+		driver.replica.logger.Warn("ignoring a malformed probe reply", "node", message.From.GetNode(), "error", err)
 		return
 	}
-	replica.stepRejoin(rejoin.ProbeReply{Receiver: message.receiverIncarnation, Status: rejoin.Status{
+	driver.stepRejoin(rejoin.ProbeReply{Receiver: message.receiverIncarnation, Status: rejoin.Status{
 		ID: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
 		IsCurrent: message.hasFlag(flagVerified), IsLeader: message.hasFlag(flagLeader), HasLostData: message.hasFlag(flagDataLoss),
 		Term: message.Term, LastEntry: rejoin.Position{Term: message.LogTerm, Index: message.Index},
@@ -82,22 +84,22 @@ func (replica *Replica) handleProbeReply(message *Message) {
 	}})
 }
 
-func (replica *Replica) handleAdmission(message *Message) {
-	actualTerm := replica.group.GetTerm(message.MatchIndex)
-	replica.stepRejoin(rejoin.Admission{
+func (driver *rejoinDriver) handleAdmission(message *Message) {
+	actualTerm := driver.replica.group.GetTerm(message.MatchIndex)
+	driver.stepRejoin(rejoin.Admission{
 		From: message.From, Receiver: message.receiverIncarnation, Term: message.Term, Index: message.Index,
-		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > replica.raft.GetCommitIndex() && actualTerm != message.LogTerm,
+		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > driver.replica.raft.GetCommitIndex() && actualTerm != message.LogTerm,
 	})
 }
 
-func (replica *Replica) handleNomination(message *Message) {
+func (driver *rejoinDriver) handleNomination(message *Message) {
 	var participants pb.RecoveryPermit
 	if err := participants.UnmarshalVT(message.Payload); err != nil {
-		replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
-	} else if replica.canStartRecovery() {
-		replica.stepRejoin(rejoin.Nomination{
+		driver.replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
+	} else if driver.canStartRecovery() {
+		driver.stepRejoin(rejoin.Nomination{
 			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
-			NextIncarnation: replica.host.drawIncarnation(),
+			NextIncarnation: driver.replica.host.drawIncarnation(),
 		})
 	}
 }

@@ -11,31 +11,40 @@ import (
 const recoveryElectionTimeout = time.Second
 
 // startRecoveryTimers follows this replica's vote in a recovery election.
-func (replica *Replica) startRecoveryTimers(wasCurrent bool) {
+func (driver *rejoinDriver) startRecoveryTimers(wasCurrent bool) {
+	replica := driver.replica
 	now := replica.host.Loop.GetMonotonicTime()
 	if wasCurrent {
-		replica.rejoin.waitStartTime = now
+		driver.waitStartTime = now
 	}
-	replica.rejoin.nextProbeTime = now + probeInterval
+	driver.nextProbeTime = now + probeInterval
 	replica.election.recoveryCount++
-	replica.postponeRecovery()
-	replica.cancelCampaign()
+	driver.postponeRecovery()
+	replica.election.cancelCampaign()
 	replica.requestTick()
 }
 
-func (replica *Replica) postponeRecovery() {
-	timeout := replica.scaleElectionTimeout(recoveryElectionTimeout, replica.election.recoveryCount-1)
-	replica.rejoin.nextRecoveryTime = replica.host.Loop.GetMonotonicTime() + timeout
+func (driver *rejoinDriver) postponeRecovery() {
+	driver.recoveryStartTime, driver.nextRecoveryTime = driver.replica.host.Loop.GetMonotonicTime(), 0
+	driver.extendRecovery()
+}
+
+func (driver *rejoinDriver) extendRecovery() {
+	elector := &driver.replica.election
+	timeout := elector.scaleElectionTimeout(recoveryElectionTimeout, elector.recoveryCount-1)
+	driver.nextRecoveryTime = max(driver.nextRecoveryTime, driver.recoveryStartTime+timeout)
 }
 
 // canStartRecovery is false while an election has time left, or Raft would refuse to campaign.
-func (replica *Replica) canStartRecovery() bool {
+func (driver *rejoinDriver) canStartRecovery() bool {
+	replica := driver.replica
 	indexes := replica.descriptorChangeIndexes
-	return replica.host.Loop.GetMonotonicTime() >= replica.rejoin.nextRecoveryTime &&
+	return replica.host.Loop.GetMonotonicTime() >= driver.nextRecoveryTime &&
 		(len(indexes) == 0 || indexes[0] > replica.raft.GetCommitIndex())
 }
 
-func (replica *Replica) startRecoveryCampaign(term uint64) {
+func (driver *rejoinDriver) startRecoveryCampaign(term uint64) {
+	replica := driver.replica
 	replica.host.stats.RecoveryElections++
 	replica.raft.ForceElection(term)
 	replica.observeRaft()
@@ -46,40 +55,41 @@ func getLastPosition(voteRequest *raft.Message) rejoin.Position {
 }
 
 // addressVoteRequest adds the incarnations to message, and reports whether it may be sent.
-func (replica *Replica) addressVoteRequest(message *raft.Message) bool {
-	request, isValid := replica.rejoin.MakeVoteRequest(message.To, message.Term, getLastPosition(message))
+func (driver *rejoinDriver) addressVoteRequest(message *raft.Message) bool {
+	request, isValid := driver.MakeVoteRequest(message.To, message.Term, getLastPosition(message))
 	message.Incarnations = raft.Incarnations{Candidate: uint64(request.Candidate), Voter: uint64(request.Voter)}
 	return isValid
 }
 
-func (replica *Replica) handleVoteRequest(message *Message) {
+func (driver *rejoinDriver) handleVoteRequest(message *Message) {
+	replica := driver.replica
 	incarnations := &message.Raft.Incarnations
-	replica.rejoin.answer = rejoin.Vote{}
-	replica.stepRejoin(rejoin.VoteRequest{
+	driver.answer = rejoin.Vote{}
+	driver.stepRejoin(rejoin.VoteRequest{
 		From: message.From, Candidate: rejoin.Incarnation(incarnations.Candidate), Voter: rejoin.Incarnation(incarnations.Voter),
 		Term: message.Raft.Term, LastEntry: getLastPosition(&message.Raft), NextIncarnation: replica.host.drawIncarnation(),
 	})
-	if replica.rejoin.answer.Candidate == 0 {
+	if driver.answer.Candidate == 0 {
 		return
 	}
-	if replica.rejoin.IsCurrent() {
-		replica.observeCandidate(&message.Raft)
+	if driver.IsCurrent() {
+		replica.election.observeCandidate(&message.Raft)
 	}
-	incarnations.Voter = uint64(replica.rejoin.answer.Voter) // The vote names the incarnation that it begins.
+	incarnations.Voter = uint64(driver.answer.Voter) // The vote names the incarnation that it begins.
 	replica.stepRaft(&message.Raft)
 }
 
-func (replica *Replica) handleVote(message *Message) {
+func (driver *rejoinDriver) handleVote(message *Message) {
 	incarnations := &message.Raft.Incarnations
-	replica.stepRejoin(rejoin.Vote{
+	driver.stepRejoin(rejoin.Vote{
 		From: message.From, Candidate: rejoin.Incarnation(incarnations.Candidate), Voter: rejoin.Incarnation(incarnations.Voter),
 		Term: message.Raft.Term, HasLostData: message.hasFlag(flagDataLoss),
 	})
 }
 
-func (replica *Replica) countVotes(votes rejoin.CountVotes) {
+func (driver *rejoinDriver) countVotes(votes rejoin.CountVotes) {
 	for _, voter := range votes.Voters {
-		replica.raft.CountVote(voter, votes.Term)
+		driver.replica.raft.CountVote(voter, votes.Term)
 	}
-	replica.observeRaft()
+	driver.replica.observeRaft()
 }

@@ -47,13 +47,13 @@ type Replica struct {
 
 	// leadership is nil unless this replica leads.
 	leadership *leadership
-	rejoin     rejoinState
-	election   electionState
-	reads      readState
+	rejoin     rejoinDriver
+	election   elector
+	reads      readQueue
 	grant      readindex.Grant
-	apply      applyState
-	checkpoint checkpointState
-	lag        lagState
+	apply      applier
+	checkpoint checkpointer
+	lag        lagMonitor
 	fence      fenceState
 
 	// finishSyncFunc is bound once, to avoid an allocation for each sync.
@@ -81,11 +81,14 @@ func Open(host *Host, machine *shard.Machine) (*Replica, error) {
 		state:               state,
 		highestLogTimestamp: state.HighestTimestamp,
 		loggedRejoins:       state.Rejoins,
-		checkpoint:          checkpointState{published: state},
+		checkpoint:          checkpointer{published: state},
 	}
+	replica.rejoin.replica, replica.election.replica, replica.reads.replica = replica, replica, replica
+	replica.apply.replica, replica.checkpoint.replica, replica.lag.replica = replica, replica, replica
 	replica.appliedRejoinTimestamp = state.Rejoins.GetTimestamp(replica.id)
 	replica.cacheMemberIDs()
-	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex, state.AppliedTerm)
+	replica.group = host.Log.OpenGroup(raftlog.GroupKey{ShardID: replica.shardID, ReplicaID: replica.id}, state.AppliedIndex,
+		state.AppliedTerm)
 	stored, lastIndex := replica.group.GetHardState(), replica.group.GetLastIndex()
 	for index := state.AppliedIndex + 1; index <= lastIndex; {
 		entries, err := replica.group.GetEntries(index, lastIndex+1, maxApplyingBytes)
@@ -113,8 +116,8 @@ func (replica *Replica) Start(incarnation rejoin.Machine, campaignDelay time.Dur
 		}
 	}
 	replica.watchPeers(nil, replica.state.Descriptor)
-	replica.startRejoin(incarnation)
-	replica.scheduleCampaign(campaignDelay)
+	replica.rejoin.startRejoin(incarnation)
+	replica.election.scheduleCampaign(campaignDelay)
 	replica.markChanged()
 }
 
@@ -125,10 +128,10 @@ func (replica *Replica) Close(onStopped func()) {
 	replica.checkGrant()
 	replica.leaderID = 0
 	replica.stopLeading()
-	replica.releaseReads()
-	replica.cancelCampaign()
+	replica.reads.releaseReads()
+	replica.election.cancelCampaign()
 	replica.watchPeers(replica.state.Descriptor, nil)
-	replica.watchLeader(0)
+	replica.election.watchLeader(0)
 	replica.machine.GetTree().ExpediteCheckpoint()
 	replica.onStopped = onStopped
 	replica.taskCount++
@@ -163,7 +166,7 @@ func (replica *Replica) recordEntries(entries []raft.Entry, commitIndex uint64) 
 	for _, entry := range entries {
 		header, err := shard.ReadEntryHeader(entry)
 		if err == nil && header.HasRejoin {
-			err = replica.recordRejoins(entry)
+			err = replica.rejoin.recordRejoins(entry)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("read entry %d of shard %d: %w", entry.Index, replica.shardID, err)
@@ -187,18 +190,18 @@ func (replica *Replica) recordEntries(entries []raft.Entry, commitIndex uint64) 
 // handleTick advances the replica's timeouts. Each part requests another tick if it needs one.
 func (replica *Replica) handleTick() {
 	now := replica.host.Loop.GetMonotonicTime()
-	replica.tickRejoin(now)
-	replica.tickReads(now)
+	replica.rejoin.tickRejoin(now)
+	replica.reads.tickReads(now)
 	if replica.leadership != nil {
-		replica.tickLeader(now)
+		replica.leadership.tickLeader(now)
 	}
 }
 
 func (replica *Replica) runDeferredWork() {
-	replica.measureLag(replica.host.Loop.GetMonotonicTime())
-	replica.requestApply()
+	replica.lag.measureLag(replica.host.Loop.GetMonotonicTime())
+	replica.apply.requestApply()
 	if replica.leadership != nil {
-		replica.releaseHeldAppends()
+		replica.leadership.releaseHeldAppends()
 	}
 }
 

@@ -18,26 +18,29 @@ const (
 )
 
 // chooseNeighbors follows a change of the followers, or of their health.
-func (replica *Replica) chooseNeighbors() {
+func (leadership *leadership) chooseNeighbors() {
+	replica := leadership.replica
 	var healthyNodes []identity.NodeID
-	for _, follower := range replica.leadership.followers {
-		if node := follower.ID.GetNode(); follower.Sets != raft.Learner && replica.isLive(follower.ID) && !replica.host.Liveness.IsDegraded(node) {
+	for _, follower := range leadership.followers {
+		if node := follower.ID.GetNode(); follower.Sets != raft.Learner && replica.isLive(follower.ID) &&
+			!replica.host.Liveness.IsDegraded(node) {
 			healthyNodes = append(healthyNodes, node)
 		}
 	}
 	neighbors := flow.FindNeighbors(replica.host.Node, healthyNodes)
-	for _, follower := range replica.leadership.followers {
+	for _, follower := range leadership.followers {
 		follower.isNeighbor = slices.Contains(neighbors[:], follower.ID.GetNode())
 	}
-	replica.rankSuccessors()
+	leadership.rankSuccessors()
 }
 
 // chooseEagerFollowers decides, for one cycle, whether the neighbors are enough.
-func (replica *Replica) chooseEagerFollowers() {
-	leadership, commitIndex := replica.leadership, replica.raft.GetCommitIndex()
+func (leadership *leadership) chooseEagerFollowers() {
+	replica := leadership.replica
+	commitIndex := replica.raft.GetCommitIndex()
 	isSteady := leadership.isReady && !leadership.isUrgent && replica.raft.GetAnnouncedIndex() < replica.state.AppliedIndex &&
 		replica.raft.GetTransferTarget() == 0 && !leadership.hedge.IsActive(replica.host.Loop.GetMonotonicTime())
-	leadership.hasLazyFollowers = isSteady && replica.hasQuorumOf(func(follower *follower) bool {
+	leadership.hasLazyFollowers = isSteady && leadership.hasQuorumOf(func(follower *follower) bool {
 		return follower.isNeighbor && follower.isVerified && follower.MatchIndex+maxEagerLagEntries >= commitIndex &&
 			!replica.host.latencies.IsSlow(follower.ID.GetNode())
 	})
@@ -53,29 +56,28 @@ func (leadership *leadership) isKeepingUp(follower *follower) bool {
 }
 
 // sendAppends sends what Raft has for each follower, unless it is held.
-func (replica *Replica) sendAppends() {
-	if replica.leadership == nil {
-		return
-	}
-	for _, follower := range replica.leadership.followers {
+func (leadership *leadership) sendAppends() {
+	replica := leadership.replica
+	for _, follower := range leadership.followers {
 		if !replica.raft.HasAppend(follower.Progress) {
 			continue
 		}
-		isLazy := !replica.leadership.isEager(follower) && follower.State == raft.Replicating
+		isLazy := !leadership.isEager(follower) && follower.State == raft.Replicating
 		decision := follower.batch.Decide(isLazy, follower.NextIndex-1, replica.raft.GetLastIndex(), replica.raft.GetCommitIndex())
 		if decision != flow.SendNow && replica.raft.GetCommitIndex() < replica.raft.GetLastIndex() {
-			replica.requestHedgeCheck()
+			leadership.requestHedgeCheck()
 		}
 		if decision == flow.Hold {
 			replica.requestDeferredWork()
 		} else {
-			replica.releaseAppends(follower, decision == flow.SendLazily)
+			leadership.releaseAppends(follower, decision == flow.SendLazily)
 		}
 	}
 }
 
 // releaseAppends sends follower everything that Raft and the backlog's limit permit.
-func (replica *Replica) releaseAppends(follower *follower, isLazy bool) {
+func (leadership *leadership) releaseAppends(follower *follower, isLazy bool) {
+	replica := leadership.replica
 	if follower.batch.IsHeld() && follower.MatchIndex+1 == follower.NextIndex {
 		follower.progressTime = replica.host.Loop.GetMonotonicTime()
 	}
@@ -83,7 +85,7 @@ func (replica *Replica) releaseAppends(follower *follower, isLazy bool) {
 	follower.batch.Release()
 	replica.isLazy = isLazy
 	for canSend := true; canSend && replica.raft.HasAppend(follower.Progress); {
-		canSend = replica.sendAppend(follower)
+		canSend = leadership.sendAppend(follower)
 	}
 	replica.isLazy = false
 	sentIndex := follower.NextIndex - 1
@@ -93,7 +95,8 @@ func (replica *Replica) releaseAppends(follower *follower, isLazy bool) {
 }
 
 // sendAppend sends follower one append, and reports whether another may follow now.
-func (replica *Replica) sendAppend(follower *follower) bool {
+func (leadership *leadership) sendAppend(follower *follower) bool {
+	replica := leadership.replica
 	host, firstIndex, maxEntryCount := replica.host, follower.NextIndex, math.MaxInt
 	if replica.group.IsUncached(firstIndex) && firstIndex <= replica.state.AppliedIndex {
 		startTime := host.Loop.GetMonotonicTime()
@@ -117,21 +120,22 @@ func (replica *Replica) sendAppend(follower *follower) bool {
 }
 
 // releaseHeldAppends sends the lazy followers their entries.
-func (replica *Replica) releaseHeldAppends() {
-	for _, follower := range replica.leadership.followers {
+func (leadership *leadership) releaseHeldAppends() {
+	for _, follower := range leadership.followers {
 		if follower.batch.IsHeld() {
-			replica.releaseAppends(follower, true)
+			leadership.releaseAppends(follower, true)
 		}
 	}
 }
 
-func (replica *Replica) requestHedgeCheck() {
+func (leadership *leadership) requestHedgeCheck() {
+	replica := leadership.replica
 	if host := replica.host; host.lazyLeaders.addReplica(replica) {
-		host.Loop.Schedule(hedgeCheckInterval, func() { host.lazyLeaders.drainReplicas((*Replica).checkHedge) })
+		host.Loop.Schedule(hedgeCheckInterval, func() { host.lazyLeaders.drainReplicas(checkHedge) })
 	}
 }
 
-func (replica *Replica) checkHedge() {
+func checkHedge(replica *Replica) {
 	leadership := replica.leadership
 	if leadership == nil {
 		return
@@ -139,25 +143,25 @@ func (replica *Replica) checkHedge() {
 	now, limit := replica.host.Loop.GetMonotonicTime(), replica.host.latencies.GetLimit()
 	commitIndex, lastIndex := replica.raft.GetCommitIndex(), replica.raft.GetLastIndex()
 	switch {
-	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit, leadership.confirmation.isOverdue(now, limit+hedgeCheckInterval/2):
+	case leadership.hedge.MeasureDelay(commitIndex, lastIndex, now) >= limit,
+		leadership.confirmation.isOverdue(now, limit+hedgeCheckInterval/2):
 		replica.host.stats.Hedges++
 		leadership.hedge.Start(now)
-		replica.makeAllFollowersEager()
+		leadership.makeAllFollowersEager()
 	case commitIndex < lastIndex, leadership.confirmation.hasRound():
-		replica.requestHedgeCheck()
+		leadership.requestHedgeCheck()
 	}
 }
 
 // makeAllFollowersEager sends the lazy followers the entries and the confirmation that they lack.
-func (replica *Replica) makeAllFollowersEager() {
-	leadership := replica.leadership
+func (leadership *leadership) makeAllFollowersEager() {
 	leadership.hasLazyFollowers = false
 	for _, follower := range leadership.followers {
 		if follower.batch.IsHeld() {
-			replica.releaseAppends(follower, false)
-		} else if follower.batch.IsLazy() && follower.MatchIndex < replica.raft.GetLastIndex() {
-			replica.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
+			leadership.releaseAppends(follower, false)
+		} else if follower.batch.IsLazy() && follower.MatchIndex < leadership.replica.raft.GetLastIndex() {
+			leadership.sendHeartbeat(follower.ID) // A lazy append or its response leaves with it.
 		}
 	}
-	replica.repeatConfirmation()
+	leadership.replica.repeatConfirmation()
 }

@@ -41,15 +41,16 @@ func (replica *Replica) GetStatus() Status {
 		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.raft.GetTerm(),
 		IsLeader: replica.leadership != nil, IsVerified: replica.rejoin.IsCurrent(), IsIntact: replica.rejoin.IsIntact(),
 		WaitReason: replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
-		HasLostData: replica.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
+		HasLostData: replica.rejoin.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
-	if replica.isLagging() {
+	if replica.lag.isLagging() {
 		status.Lag = replica.lag.lag
 	}
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
-			status.Followers = append(status.Followers, FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified})
+			status.Followers = append(status.Followers,
+				FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified})
 		}
 	}
 	return status
@@ -72,7 +73,7 @@ func (replica *Replica) getWaitReason() string {
 		return ""
 	case state == rejoin.Admitted:
 		return "catching up after a restart"
-	case replica.hasLostData():
+	case replica.rejoin.hasLostData():
 		return "has lost data, to corruption or an old copy of its disk; waiting for a leader or for voters that have not"
 	}
 	var missingNodes []identity.NodeID
@@ -81,5 +82,6 @@ func (replica *Replica) getWaitReason() string {
 			missingNodes = append(missingNodes, peer.GetNode())
 		}
 	}
-	return fmt.Sprintf("restarted from a disk that may be an old copy; waiting for a leader or for every voter (unreachable nodes: %v)", missingNodes)
+	return fmt.Sprintf("restarted from a disk that may be an old copy; waiting for a leader or for every voter (unreachable nodes: %v)",
+		missingNodes)
 }

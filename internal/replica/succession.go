@@ -10,9 +10,10 @@ import (
 
 // rankSuccessors orders the followers for the election after a failure. The neighbors come first, because the others
 // may lack entries. The first is the one that is first in fewer of this node's shards, which spreads their load.
-func (replica *Replica) rankSuccessors() {
-	leadership, leaders := replica.leadership, replica.host.leadersBySuccessor
-	replica.releaseSuccessor(leadership)
+func (leadership *leadership) rankSuccessors() {
+	replica := leadership.replica
+	leaders := replica.host.leadersBySuccessor
+	leadership.releaseSuccessor()
 	getClass := func(follower *follower) int {
 		switch {
 		case follower.Sets == raft.Learner:
@@ -35,9 +36,9 @@ func (replica *Replica) rankSuccessors() {
 	}
 }
 
-func (replica *Replica) releaseSuccessor(leadership *leadership) {
-	if node, leaders := leadership.firstSuccessor, replica.host.leadersBySuccessor; node != 0 {
-		leaders[node] = slices.DeleteFunc(leaders[node], func(leader *Replica) bool { return leader == replica })
+func (leadership *leadership) releaseSuccessor() {
+	if node, leaders := leadership.firstSuccessor, leadership.replica.host.leadersBySuccessor; node != 0 {
+		leaders[node] = slices.DeleteFunc(leaders[node], func(leader *Replica) bool { return leader == leadership.replica })
 		leadership.firstSuccessor = 0
 	}
 }
@@ -47,7 +48,7 @@ func (host *Host) balanceSuccessors(ended *leadership) {
 	for _, follower := range ended.followers {
 		node := follower.ID.GetNode()
 		for _, leader := range slices.Clone(host.leadersBySuccessor[node]) {
-			if leader.rankSuccessors(); leader.leadership.firstSuccessor != node {
+			if leader.leadership.rankSuccessors(); leader.leadership.firstSuccessor != node {
 				return
 			}
 		}

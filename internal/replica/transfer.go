@@ -18,13 +18,14 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	}
 	var target *follower
 	for _, follower := range leadership.followers {
-		if (node == 0 || follower.ID.GetNode() == node) && replica.canSucceed(follower) && (node == 0 || !follower.isLagging) &&
-			(target == nil || replica.isBetterSuccessor(follower, target)) {
+		if (node == 0 || follower.ID.GetNode() == node) && replica.leadership.canSucceed(follower) && (node == 0 || !follower.isLagging) &&
+			(target == nil || replica.leadership.isBetterSuccessor(follower, target)) {
 			target = follower
 		}
 	}
 	if target == nil {
-		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has no verified, up-to-date voter that can lead (requested node: %d)", node)
+		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"has no verified, up-to-date voter that can lead (requested node: %d)", node)
 	}
 	replica.host.stats.LeaderTransfers++
 	if replica.raft.GetTransferTarget() != target.ID {
@@ -32,51 +33,52 @@ func (replica *Replica) TransferLeadership(node identity.NodeID) *pb.Error {
 	}
 	replica.election.successor, replica.election.successorTerm = target.ID, leadership.term+1
 	leadership.nextTransferTime = replica.host.Loop.GetMonotonicTime() + transferRetryInterval
-	replica.makeAllFollowersEager()
+	replica.leadership.makeAllFollowersEager()
 	// A replica does not campaign before it has applied the membership changes that it knows of.
-	replica.sendHeartbeat(target.ID)
+	replica.leadership.sendHeartbeat(target.ID)
 	replica.raft.TransferLeadership(target.ID)
 	replica.markChanged()
 	return nil
 }
 
 // canSucceed reports whether follower could take over without a long pause in writes.
-func (replica *Replica) canSucceed(follower *follower) bool {
-	role := replica.state.Descriptor.FindReplica(follower.ID.GetNode()).GetRole()
+func (leadership *leadership) canSucceed(follower *follower) bool {
+	role := leadership.replica.state.Descriptor.FindReplica(follower.ID.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
-		follower.isVerified && replica.leadership.isKeepingUp(follower) &&
-		replica.host.Liveness.CanLead(follower.ID.GetNode())
+		follower.isVerified && leadership.isKeepingUp(follower) &&
+		leadership.replica.host.Liveness.CanLead(follower.ID.GetNode())
 }
 
 // isBetterSuccessor puts the followers that lag or have just stalled last.
-func (replica *Replica) isBetterSuccessor(left, right *follower) bool {
-	isFit := func(follower *follower) bool {
-		return !follower.isLagging && replica.host.Liveness.IsStable(follower.ID.GetNode())
+func (leadership *leadership) isBetterSuccessor(left, right *follower) bool {
+	isEligibleSuccessor := func(follower *follower) bool {
+		return !follower.isLagging && leadership.replica.host.Liveness.IsStable(follower.ID.GetNode())
 	}
-	if isFit(left) != isFit(right) {
-		return isFit(left)
+	if isEligibleSuccessor(left) != isEligibleSuccessor(right) {
+		return isEligibleSuccessor(left)
 	}
-	return replica.isPreferred(left.ID, right.ID)
+	return leadership.replica.isPreferred(left.ID, right.ID)
 }
 
 // requestTransfer hands the leadership to any follower, unless an attempt was made recently.
-func (replica *Replica) requestTransfer() {
+func (leadership *leadership) requestTransfer() {
+	replica := leadership.replica
 	replica.requestTick()
-	if replica.host.Loop.GetMonotonicTime() >= replica.leadership.nextTransferTime {
+	if replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime {
 		// If no follower qualifies, the caller's next tick tries again.
 		_ = replica.TransferLeadership(0)
 	}
 }
 
-// transferIfIneligible gives up the leadership of a node that drains, or whose disk or clock is faulty.
-func (replica *Replica) transferIfIneligible() {
-	if replica.leadership != nil && !replica.host.Liveness.CanLead(replica.host.Node) {
-		replica.requestTransfer()
+// transferIfIneligible gives up the leadership of a node that drains or is degraded, or whose clock is faulty.
+func (leadership *leadership) transferIfIneligible() {
+	if host := leadership.replica.host; !host.Liveness.CanLead(host.Node) {
+		leadership.requestTransfer()
 	}
 }
 
 // acceptsTransfer reports whether Raft may step a TimeoutNow. One that has no effect blocks the leader's
 // writes until the transfer times out, so a node that has just begun to drain accepts it.
-func (replica *Replica) acceptsTransfer() bool {
-	return replica.host.Liveness.GetRestrictions(replica.host.Node)&^liveness.RestrictionDraining == 0
+func (elector *elector) acceptsTransfer() bool {
+	return elector.replica.host.Liveness.GetRestrictions(elector.replica.host.Node)&^liveness.RestrictionDraining == 0
 }

@@ -22,7 +22,7 @@ type firstTimestampedEntry struct {
 func (replica *Replica) requestFirstTimestamp() bool {
 	isNeeded := replica.state.HighestTimestamp <= replica.state.Rejoins.GetTimestamp(0)
 	if isNeeded {
-		replica.requestTimestamp(replica.highestLogTimestamp + 1)
+		replica.reads.requestTimestamp(replica.highestLogTimestamp + 1)
 	}
 	return isNeeded
 }

@@ -68,7 +68,8 @@ func (node *Node) startElection(term uint64, isForced bool) {
 	for index := range node.members {
 		// FinishSync counts the request to this node as its vote.
 		if member := &node.members[index]; member.Sets != Learner {
-			node.sendAfterSync(Message{Type: Vote, To: member.ID, Term: term, Index: node.lastIndex, LogTerm: node.lastTerm, IsForced: isForced})
+			node.sendAfterSync(Message{Type: Vote, To: member.ID, Term: term, Index: node.lastIndex, LogTerm: node.lastTerm,
+				IsForced: isForced})
 		}
 	}
 }

@@ -54,7 +54,8 @@ func (messageType MessageType) String() string {
 }
 
 func (messageType MessageType) isResponse() bool {
-	return messageType == AppendResponse || messageType == HeartbeatResponse || messageType == PreVoteResponse || messageType == VoteResponse
+	return messageType == AppendResponse || messageType == HeartbeatResponse || messageType == PreVoteResponse ||
+		messageType == VoteResponse
 }
 
 // Incarnations name the two parties of a vote. A replica with an old disk can repeat a term, so the term

@@ -69,7 +69,8 @@ func makeConfChange(previous, next string) *raftpb.ConfChangeV2 {
 		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	}
 	changeTypes := map[string]raftpb.ConfChangeType{
-		"-l": raftpb.ConfChangeAddLearnerNode, "ln": raftpb.ConfChangeAddNode, "lx": raftpb.ConfChangeRemoveNode, "vo": raftpb.ConfChangeRemoveNode,
+		"-l": raftpb.ConfChangeAddLearnerNode, "ln": raftpb.ConfChangeAddNode, "lx": raftpb.ConfChangeRemoveNode,
+		"vo": raftpb.ConfChangeRemoveNode,
 	}
 	for index := range next {
 		if changeType, isChanged := changeTypes[string([]byte{previous[index], next[index]})]; isChanged {
@@ -85,7 +86,8 @@ func (oracle *oracle) reopen() {
 	}
 	t, stored := oracle.schedule.t, oracle.replica.log
 	oracle.storage, oracle.configuration = etcd.NewMemoryStorage(), oracle.replica.configuration
-	members := &raftpb.ConfState{Voters: listIDs(oracle.configuration, "vn"), Learners: listIDs(oracle.configuration, "l"), AutoLeave: new(false)}
+	members := &raftpb.ConfState{Voters: listIDs(oracle.configuration, "vn"), Learners: listIDs(oracle.configuration, "l"),
+		AutoLeave: new(false)}
 	if strings.Contains(oracle.configuration, "n") {
 		members.VotersOutgoing = listIDs(oracle.configuration, "vo")
 	}

@@ -159,7 +159,8 @@ func (script *script) printStatus(replica *testReplica) {
 	for _, entry := range replica.log.entries {
 		terms = append(terms, entry.Term)
 	}
-	fmt.Fprintf(&script.output, "%d: %s term=%d vote=%d leader=%d commit=%d applicable=%d log=%d%v\n", node.id, node.GetRole(), node.GetTerm(),
+	fmt.Fprintf(&script.output, "%d: %s term=%d vote=%d leader=%d commit=%d applicable=%d log=%d%v\n", node.id, node.GetRole(),
+		node.GetTerm(),
 		node.GetHardState().Vote, node.GetLeader(), node.GetCommitIndex(), node.GetApplicableIndex(), replica.log.entries[0].Index, terms)
 	for _, follower := range replica.listFollowers() {
 		fmt.Fprintf(&script.output, "  %d: %s match=%d next=%d\n", follower.ID, follower.State, follower.MatchIndex, follower.NextIndex)
