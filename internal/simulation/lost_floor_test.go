@@ -12,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/store"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -129,6 +130,38 @@ func TestEndOfAMoveIsNotDurableBeforeTheFloor(t *testing.T) {
 		scenario.world.SetFilter(nil)
 		scenario.isolateMachines(others...)
 		scenario.world.Schedule(10*time.Second, scenario.world.Heal)
+		scenario.requireNextPutAbove(cutoff)
+	})
+}
+
+func TestCutoffWaitsUntilAQuorumHasSyncedItsFloor(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		voters := scenario.listVoters()
+		for _, stalled := range voters[2:] {
+			stalled.process.SetStalled(env.TaskLog, true)
+			defer stalled.process.SetStalled(env.TaskLog, false)
+		}
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, scenario.sendOnce(voters[0], newCutoffRequest()).Error.GetCode())
+	})
+}
+
+func TestWinnerOfAnElectionLearnsTheFloorFromItsVoters(t *testing.T) {
+	runScenario(t, addShardAndMachine, func(scenario *scenario) {
+		machines := scenario.machines
+		scenario.advanceSecondShard(machines[0], machines[0])
+		scenario.isolateMachines(machines[3:5]...)
+		cutoff := scenario.requireCutoff(machines[5])
+		machines[0].kill(forever)
+		machines[1].kill(forever)
+		scenario.world.SetFilter(func(from, _ identity.NodeID, channel transport.Channel, payload []byte) bool {
+			message, _ := replica.DecodeMessage(payload)
+			isVote := message.Raft.Type == raft.PreVoteResponse || message.Raft.Type == raft.VoteResponse
+			return channel != transport.ChannelReplica || from != machines[2].id || isVote
+		})
+		scenario.runFor(50 * time.Millisecond)
+		scenario.world.Heal()
+		scenario.requireCondition(func() bool { return machines[3].findReplica(firstShard).HasLeader() })
+		scenario.world.SetFilter(nil)
 		scenario.requireNextPutAbove(cutoff)
 	})
 }
