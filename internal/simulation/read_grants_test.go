@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
@@ -28,8 +29,14 @@ func TestLatestReadIsNotConfirmedByARevokedGrant(t *testing.T) {
 			runScenario(t, nil, func(scenario *scenario) {
 				scenario.putKey(1, 1)
 				scenario.runFor(time.Second)
-				require.Nil(scenario.t, scenario.tryScan())
 				voters := scenario.listVoters()
+				// A round of many reads gets grants from all followers.
+				voters[0].process.Post(func() {
+					for range 100 {
+						voters[0].node.Store.Serve(&pb.Request{Get: &pb.GetRequest{Key: makeKey(1)}}, func(*pb.Response) {})
+					}
+				})
+				scenario.runFor(100 * time.Millisecond)
 				for _, follower := range voters[1:] {
 					if hasRestart {
 						follower.kill(time.Millisecond)
