@@ -145,6 +145,10 @@ func (applier *applier) takeApplyJob() applyJob {
 			return applyJob{}
 		}
 	}
+	if replica.group.IsUncached(low) && !replica.group.PrefetchEntries(low, high, maxApplyingBytes, applier.resumeApply) {
+		applier.isRunning = true
+		return applyJob{}
+	}
 	entries, err := replica.group.GetEntries(low, high, maxApplyingBytes)
 	if err != nil {
 		return applyJob{} // The log has reported it.
@@ -164,6 +168,13 @@ func (applier *applier) takeApplyJob() applyJob {
 	applier.isRunning, applier.newBytes = true, 0
 	replica.taskCount++
 	return job
+}
+
+// resumeApply ends a wait for which isRunning was set.
+func (applier *applier) resumeApply() {
+	if applier.isRunning = false; !applier.replica.isClosed {
+		applier.requestApply()
+	}
 }
 
 // finishApply makes the loop see the result of job.

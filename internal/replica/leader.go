@@ -43,6 +43,8 @@ type leadership struct {
 	proposer proposer
 	// isUrgent asks to announce the commit of the entries up to the end of this cycle.
 	isUrgent bool
+	// isPrefetching is set while a task reads entries for a follower.
+	isPrefetching bool
 	// hasLazyFollowers is set while the leader's neighbors are enough for a majority.
 	hasLazyFollowers bool
 	hedge            flow.Hedge

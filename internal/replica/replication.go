@@ -98,7 +98,13 @@ func (leadership *leadership) releaseAppends(follower *follower, isLazy bool) {
 func (leadership *leadership) sendAppend(follower *follower) bool {
 	replica := leadership.replica
 	host, firstIndex, maxEntryCount := replica.host, follower.NextIndex, math.MaxInt
-	if replica.group.IsUncached(firstIndex) && firstIndex <= replica.state.AppliedIndex {
+	isUncached := replica.group.IsUncached(firstIndex)
+	if isUncached {
+		if maxEntryCount = flow.MaxBacklogEntryCount; !leadership.prefetchEntries(firstIndex) {
+			return false
+		}
+	}
+	if isUncached && firstIndex <= replica.state.AppliedIndex {
 		startTime := host.Loop.GetMonotonicTime()
 		if delay := host.backlog.GetDelay(startTime); delay > 0 {
 			if host.throttledLeaders.addReplica(replica) {
@@ -107,7 +113,6 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 			}
 			return false
 		}
-		maxEntryCount = flow.MaxBacklogEntryCount
 		defer func() {
 			host.backlog.RecordRead(startTime, host.Loop.GetMonotonicTime(), follower.NextIndex-firstIndex)
 		}()
@@ -117,6 +122,17 @@ func (leadership *leadership) sendAppend(follower *follower) bool {
 		host.Listener.OnSnapshotNeeded(replica, follower.ID)
 	}
 	return err == nil // The log has reported an error.
+}
+
+// prefetchEntries reports whether an append from firstIndex needs no disk read. Otherwise the leader continues after one.
+func (leadership *leadership) prefetchEntries(firstIndex uint64) bool {
+	if replica := leadership.replica; !leadership.isPrefetching {
+		leadership.isPrefetching = !replica.group.PrefetchEntries(firstIndex, firstIndex+flow.MaxBacklogEntryCount, raft.MaxAppendBytes, func() {
+			leadership.isPrefetching = false
+			replica.markChanged()
+		})
+	}
+	return !leadership.isPrefetching
 }
 
 // releaseHeldAppends sends the lazy followers their entries.
