@@ -2,8 +2,11 @@ package osfs
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -86,4 +89,30 @@ func TestFailedDirectWriteReportsItsError(t *testing.T) {
 	require.True(t, handle.StartDirectWrite(block, 0, func(err error) { results = append(results, err) }))
 	waitForWrite(system, &results)
 	require.ErrorIs(t, results[0], unix.EFAULT)
+}
+
+func TestConcurrentReadLeavesNoStaleCachedBlock(t *testing.T) {
+	const blockCount = 200
+	system, handle, block := createDirectFile(t)
+	contents := make([]byte, blockCount*len(block))
+	_, err := handle.WriteAt(contents, 0)
+	require.NoError(t, errors.Join(err, handle.Sync()))
+	var isDone atomic.Bool
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer isDone.Store(true)
+	reader.Go(func() {
+		for !isDone.Load() {
+			_, _ = handle.ReadAt(contents, 0)
+		}
+	})
+	var results []error
+	for offset := int64(0); offset < int64(len(contents)); offset += env.DirectBlockBytes {
+		require.True(t, handle.StartDirectWrite(block, offset, func(err error) { results = append(results, err) }))
+		waitForWrite(system, &results)
+		actual := make([]byte, len(block))
+		_, err = handle.ReadAt(actual, offset)
+		require.NoError(t, errors.Join(append(results, err)...))
+		require.True(t, bytes.Equal(block, actual), "offset %d", offset)
+	}
 }
