@@ -68,7 +68,7 @@ func (store *Store) pauseTask(pacer *pacer, costSeconds float64) {
 // paceFlush runs in a checkpoint's task. Its pauses shrink to nothing as the write buffers grow from
 // the flush threshold to their budget.
 func (store *Store) paceFlush(byteCount int) {
-	budget := float64(store.options.Budgets.WriteBufferBytes)
+	budget := float64(store.getBufferBudget())
 	headroom := min(max(4*(1-float64(store.engine.GetBufferBytes())/budget), 0), 1)
 	store.pauseTask(&store.maintenance.compactions.flushPacer, headroom*float64(byteCount)/max(budget/16, minTableBytesPerSecond))
 }

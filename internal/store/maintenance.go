@@ -36,6 +36,7 @@ type maintenanceState struct {
 
 	clusterVersion uint32
 	erasure        erasureState
+	state          stateMemory
 }
 
 func (store *Store) runMaintenance() {
@@ -66,6 +67,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 			local.replica.QueryLeader()
 		}
 	}
+	store.chargeStateMemory()
 	store.measureGarbage()
 	store.startScrub(now)
 	store.requestRepairs()
@@ -80,7 +82,7 @@ func (store *Store) enforceBudgets() {
 }
 
 func (store *Store) enforceBufferBudget() {
-	budget := store.options.Budgets.WriteBufferBytes
+	budget := store.getBufferBudget()
 	bufferBytes := store.engine.GetBufferBytes()
 	store.maintenance.checkedBufferBytes = bufferBytes
 	store.host.SetApplyPaused(bufferBytes > budget*5/4)

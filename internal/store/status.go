@@ -30,6 +30,8 @@ type Stats struct {
 	SentSnapshots, SentSnapshotBytes, InstalledSnapshots, RemovedReplicas, CorruptReplicas uint64
 	// ScrubbedBytes estimates the table bytes whose checksums were verified in the background.
 	ScrubbedBytes uint64
+	// ResultBytes and TombstoneBytes estimate the memory of the deduplication results and of the range tombstones.
+	ResultBytes, TombstoneBytes int64
 
 	DiskTotalBytes, DiskAvailableBytes uint64
 	// IsDiskFull is set while the node refuses puts and new replicas.
@@ -80,6 +82,7 @@ func (store *Store) GetStats() Stats {
 	stats := store.stats
 	stats.Replicas, stats.Log, stats.Engine = store.host.GetStats(), store.log.GetStats(), store.engine.GetStats()
 	stats.PageCache = store.pageCache.GetStats()
+	stats.ResultBytes, stats.TombstoneBytes = store.maintenance.state.resultBytes, store.maintenance.state.tombstoneBytes
 	stats.IsDiskFull = store.maintenance.isDiskFull
 	stats.DiskTotalBytes, stats.DiskAvailableBytes = store.maintenance.diskUsage.TotalBytes, store.maintenance.diskUsage.AvailableBytes
 	return stats
