@@ -958,8 +958,10 @@ type ScanRequest struct {
 	// If set, that node's replicas serve the read.
 	ReplicaNodeId uint32 `protobuf:"varint,3,opt,name=replica_node_id,json=replicaNodeId,proto3" json:"replica_node_id,omitempty"`
 	// The most rows in the page; zero means 1,000. A page also ends once it holds 1 MiB.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	Reverse       bool   `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	Limit   uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Reverse bool   `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// If set, the page has only the rows with a higher timestamp.
+	WrittenAfter  uint64 `protobuf:"fixed64,6,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1029,13 @@ func (x *ScanRequest) GetReverse() bool {
 		return x.Reverse
 	}
 	return false
+}
+
+func (x *ScanRequest) GetWrittenAfter() uint64 {
+	if x != nil {
+		return x.WrittenAfter
+	}
+	return 0
 }
 
 type ScanResponse struct {
@@ -2161,13 +2170,14 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"X\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb3\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xd8\x01\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
 	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
-	"\areverse\x18\x05 \x01(\bR\areverse\"\x95\x01\n" +
+	"\areverse\x18\x05 \x01(\bR\areverse\x12#\n" +
+	"\rwritten_after\x18\x06 \x01(\x06R\fwrittenAfter\"\x95\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +

@@ -102,6 +102,7 @@ func (scan *pageScan) readShard() {
 			}
 			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
 				Span: pb.NewSpan(requested), ReadTimestamp: scan.readTimestamp, Limit: scan.getRemainingLimit(), Reverse: request.Reverse,
+				WrittenAfter: request.WrittenAfter,
 			}}}
 		},
 		done: func(response *coordinatorpb.ShardResponse) {

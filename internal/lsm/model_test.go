@@ -328,6 +328,7 @@ func (model *model) checkScan(view *View, span keyspan.Span, readTimestamp hlc.T
 		if reverse {
 			slices.Reverse(expected)
 		}
+		model.checkRecentScan(view, span, readTimestamp, reverse, expected)
 		if limit > 0 {
 			expected = expected[:min(limit, len(expected))]
 		}
@@ -336,6 +337,26 @@ func (model *model) checkScan(view *View, span keyspan.Span, readTimestamp hlc.T
 		if !slices.Equal(expected, actual) {
 			require.Equal(model.t, expected, actual, "scan of %v at %d, reverse %t", span, readTimestamp, reverse)
 		}
+	}
+}
+
+// checkRecentScan takes all rows of span, in scan order.
+func (model *model) checkRecentScan(view *View, span keyspan.Span, readTimestamp hlc.Timestamp, reverse bool, rows []row) {
+	if len(rows) == 0 {
+		return
+	}
+	var actual []row
+	var err error
+	writtenAfter := rows[len(rows)/2].Timestamp
+	for unread := &span; unread != nil; require.NoError(model.t, err) {
+		unread, err = view.ScanRecentPage(*unread, writtenAfter, readTimestamp, reverse, func(key, value []byte, timestamp hlc.Timestamp) bool {
+			actual = append(actual, row{string(key), string(value), timestamp})
+			return true
+		})
+	}
+	expected := slices.DeleteFunc(slices.Clone(rows), func(candidate row) bool { return candidate.Timestamp <= writtenAfter })
+	if !slices.Equal(expected, actual) {
+		require.Equal(model.t, expected, actual, "scan of %v at %d after %d, reverse %t", span, readTimestamp, writtenAfter, reverse)
 	}
 }
 

@@ -172,13 +172,16 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 	if view, err = view.WithReadMode(mode); err != nil {
 		return nil, err
 	}
+	if request.WrittenAfter != 0 {
+		cache = nil
+	}
 	if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
 		response, err = page.serveRequest(view, request, readTimestamp)
 		cache.unlockPage(page)
 	} else {
 		builder := acquirePageBuilder(getRowLimit(request), readTimestamp)
 		defer pageBuilders.Put(builder)
-		builder.unread, err = view.ScanPage(span, readTimestamp, request.Reverse, builder.visitRow)
+		builder.unread, err = view.ScanRecentPage(span, hlc.Timestamp(request.WrittenAfter), readTimestamp, request.Reverse, builder.visitRow)
 		response = builder.makeResponse(request, readTimestamp)
 	}
 	if errors.Is(err, lsm.ErrWouldBlock) {

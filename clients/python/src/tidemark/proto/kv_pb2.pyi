@@ -181,18 +181,20 @@ class GetResponse(_message.Message):
     def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanRequest(_message.Message):
-    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse")
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_AFTER_FIELD_NUMBER: _ClassVar[int]
     span: Span
     read_timestamp: int
     replica_node_id: int
     limit: int
     reverse: bool
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ...) -> None: ...
+    written_after: int
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ...) -> None: ...
 
 class ScanResponse(_message.Message):
     __slots__ = ("rows", "read_timestamp", "remaining_span")
@@ -231,13 +233,14 @@ class GetTimestampResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "principal")
+    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "principal")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    GET_ROUTE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     tag: int
     direct: bool
@@ -245,24 +248,39 @@ class Request(_message.Message):
     get: GetRequest
     scan: ScanRequest
     get_timestamp: GetTimestampRequest
+    get_route: GetRouteRequest
     principal: str
-    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp")
+    __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp", "get_route")
     TAG_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    GET_ROUTE_FIELD_NUMBER: _ClassVar[int]
     tag: int
     error: Error
     write: WriteResponse
     get: GetResponse
     scan: ScanPage
     get_timestamp: GetTimestampResponse
-    def __init__(self, tag: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanPage, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampResponse, _Mapping]] = ...) -> None: ...
+    get_route: GetRouteResponse
+    def __init__(self, tag: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanPage, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampResponse, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteResponse, _Mapping]] = ...) -> None: ...
+
+class GetRouteRequest(_message.Message):
+    __slots__ = ("key",)
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    def __init__(self, key: _Optional[bytes] = ...) -> None: ...
+
+class GetRouteResponse(_message.Message):
+    __slots__ = ("route",)
+    ROUTE_FIELD_NUMBER: _ClassVar[int]
+    route: Route
+    def __init__(self, route: _Optional[_Union[Route, _Mapping]] = ...) -> None: ...
 
 class RequestBatch(_message.Message):
     __slots__ = ("requests",)
