@@ -13,14 +13,13 @@ const (
 func (cursor *Cursor) SetReadMode(mode ReadMode) { cursor.readMode = max(cursor.readMode, mode) }
 
 // SeekTogether moves the cursors of a scan that were just opened down their tables, so that their CPU cache misses
-// and their disk reads overlap. It ignores closed cursors. Calling it is optional.
-func SeekTogether(cursors []Cursor) {
+// and their disk reads overlap. It ignores closed cursors. Calling it is optional. Its only error is ErrWouldBlock.
+func SeekTogether(cursors []Cursor) error {
 	descendCachedBlocks(cursors)
 	for isWaiting := true; isWaiting; {
 		isWaiting = false
 		for index := range cursors {
-			cursor := &cursors[index]
-			for cursor.needsFileRead() {
+			for cursor := &cursors[index]; cursor.needsFileRead(); {
 				if cursor.readMode == ReadCached || !cursor.tryEnterChild() {
 					isWaiting = true
 					break
@@ -28,15 +27,15 @@ func SeekTogether(cursors []Cursor) {
 			}
 		}
 		for index := 0; isWaiting && index < len(cursors); index++ {
-			switch cursor := &cursors[index]; {
-			case !cursor.needsFileRead():
-			case cursor.readMode != ReadBlocking:
-				cursor.path, cursor.err = cursor.path[:0], ErrWouldBlock
-			default:
+			if cursor := &cursors[index]; cursor.needsFileRead() {
+				if cursor.readMode != ReadBlocking {
+					return ErrWouldBlock
+				}
 				cursor.enterNextBlock()
 			}
 		}
 	}
+	return nil
 }
 
 // needsFileRead reports whether a scan has yet to reach its first data block.

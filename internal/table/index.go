@@ -118,7 +118,7 @@ func unpackIndex(destination, payload []byte) ([]byte, error) {
 // indexSection is the part of a file that holds the index blocks below the root. It is empty in format version 1.
 type indexSection struct {
 	blockHandle
-	// chunks are in the metadata cache. Their data is a copy of the file, and is verified when a block is unpacked.
+	// chunks are in the index cache. Their data is a copy of the file, and is verified when a block is unpacked.
 	chunks []atomic.Pointer[block]
 }
 
@@ -133,7 +133,7 @@ func (table *Table) copyIndexBlock(destination []byte, offset int64, mode ReadMo
 			if err := table.store.files.readAt(table.Number, chunk.data, section.offset+start, mode); err != nil {
 				return err
 			}
-			table.store.addMetadata(slot, chunk)
+			table.store.addIndexChunk(slot, chunk)
 		}
 		chunk.markReferenced()
 		count := copy(destination, chunk.data[position-start:])

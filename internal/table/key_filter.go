@@ -76,12 +76,12 @@ func (table *Table) LoadFilter(key []byte, mode ReadMode) error {
 
 func (table *Table) loadFilterBlock(index int, mode ReadMode) error {
 	slot, handle := &table.filters.children[index], table.filters.getChildHandle(index)
-	if slot.Load() != nil || !table.store.metadataCache.acceptsSize(2*handle.length+blockOverheadBytes) {
+	if slot.Load() != nil || !table.store.cache.acceptsSize(2*handle.length+blockOverheadBytes) {
 		return nil
 	}
 	filter, err := (&blockReader{}).readBlock(table, handle, false, mode)
 	if err == nil {
-		table.store.addMetadata(slot, filter)
+		table.store.cache.addBlock(slot, filter)
 	} else if errors.Is(err, ErrWouldBlock) {
 		return nil
 	}

@@ -67,11 +67,12 @@ func (table *Table) WarmBlocks(input *Table, isCancelled func() bool) error {
 	return nil
 }
 
-// WarmFilters loads the filters of table for the keys whose filters in input are cached.
+// WarmFilters loads the filters of table for the keys whose filters in input are hot.
 func (table *Table) WarmFilters(input *Table) error {
 	for index, firstKey := 0, input.Span.Start; input.HasFilterBlocks() && index < input.filters.getCount(); index++ {
-		lastKey, isCached := input.filters.getKey(index), input.filters.children[index].Load() != nil
-		for loaded := table.findFilter(firstKey); isCached && loaded <= table.findFilter(lastKey); loaded++ {
+		lastKey, filter := input.filters.getKey(index), input.filters.children[index].Load()
+		isHot := filter != nil && filter.isReferenced.Load()
+		for loaded := table.findFilter(firstKey); isHot && loaded <= table.findFilter(lastKey); loaded++ {
 			if err := table.loadFilterBlock(loaded, ReadBlocking); err != nil {
 				return err
 			}
