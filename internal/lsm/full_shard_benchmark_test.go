@@ -16,6 +16,7 @@ var (
 	benchmarkChannelCount = flag.Int("channels", 5000, "channels of BenchmarkFullShard")
 	benchmarkValueBytes   = flag.Int("value-bytes", 200, "value size of BenchmarkFullShard")
 	benchmarkMaxRunCount  = flag.Int("max-runs", 0, "replaces the run limit in benchmarks")
+	benchmarkRowsPerRead  = flag.Int("rows-per-read", 20, "rows that BenchmarkFullShard writes per cold page; messaging has about 4")
 	benchmarkShardMiB     = flag.Int64("shard-mib", 1024, "final size of BenchmarkFullShard")
 )
 
@@ -142,7 +143,7 @@ func (shard *fullShard) reportErasure(b *testing.B, name string) {
 	b.ReportMetric(float64(shard.disk.readBytes)/(1<<20), "read-MiB/erasure-"+name)
 }
 
-// BenchmarkFullShard grows a shard to 1 GiB, with one page read per 100 rows. At 13 sizes from five eighths of that on, it counts the
+// BenchmarkFullShard grows a shard to 1 GiB under cold reads. At 13 sizes from five eighths of that on, it counts the
 // disk requests of cold reads, and times the same reads from the page cache. Then it erases. Run it with -benchtime 1x.
 func BenchmarkFullShard(b *testing.B) {
 	const roundCount, timedReadCount = 13, 5000
@@ -153,7 +154,7 @@ func BenchmarkFullShard(b *testing.B) {
 		totals := map[string]float64{}
 		for round := range int64(roundCount) {
 			for shard.GetStats().TableBytes < finalBytes/32*(20+round) {
-				shard.putRows(100)
+				shard.putRows(*benchmarkRowsPerRead)
 				shard.countRequests(1, shard.readNewestPage)
 			}
 			totals["runs"] += float64(shard.GetStats().TableCount)
