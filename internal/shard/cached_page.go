@@ -54,15 +54,13 @@ func (page *pageContent) serveRequest(view *lsm.View, request *pb.ScanRequest, r
 		page.storeRows(builder, readTimestamp, request.Reverse)
 	}
 	rowCount, end := page.getRowCount(), page.bounds[0]
-	result := &struct {
-		response pb.Response
-		page     pb.ScanPage
-	}{page: pb.ScanPage{EncodedRows: page.data[page.bounds[rowCount]:end:end], RowCount: uint32(rowCount), ReadTimestamp: uint64(readTimestamp)}}
-	if rowCount == builder.limit {
-		result.page.RemainingSpan = makeRemainingSpan(request, getRowKey(page.getRow(rowCount-1)))
+	response := unbufferedResponses.Get().(*pb.Response)
+	result := response.Scan
+	result.EncodedRows, result.RowCount = page.data[page.bounds[rowCount]:end:end], uint32(rowCount)
+	if result.ReadTimestamp = uint64(readTimestamp); rowCount == builder.limit {
+		result.RemainingSpan = makeRemainingSpan(request, getRowKey(page.getRow(rowCount-1)))
 	}
-	result.response.Scan = &result.page
-	return &result.response, nil
+	return response, nil
 }
 
 // applyChanges either advances the page in place, or builds the new page in the empty builder. It

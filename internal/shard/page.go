@@ -108,44 +108,30 @@ func divideSpan(span keyspan.Span, lastKey []byte, reverse bool) (covered, remai
 	return covered, remaining, !remaining.IsEmpty() && (!reverse || len(lastKey) > 0)
 }
 
-// makeRemainingSpan returns the part of the request's span after a full page, or nil if there is none.
+// makeRemainingSpan returns the part of the request's span after a full page, or nil if there is none. It may alias lastKey.
 func makeRemainingSpan(request *pb.ScanRequest, lastKey []byte) *pb.Span {
 	if _, remaining, hasRemaining := divideSpan(request.Span.GetKeySpan(), lastKey, request.Reverse); hasRemaining {
-		return pb.NewSpan(remaining)
+		return acquireSpan(remaining)
 	}
 	return nil
 }
 
-// scanResponses holds recycled responses. Without it, pages are half of a node's allocated bytes.
-var scanResponses = sync.Pool{New: func() any {
-	return &pb.Response{Scan: &pb.ScanPage{}}
-}}
-
 // makeResponse may exchange the builder's buffer for a recycled one.
 func (builder *pageBuilder) makeResponse(request *pb.ScanRequest, readTimestamp hlc.Timestamp) *pb.Response {
-	response := scanResponses.Get().(*pb.Response)
+	response, isFull := bufferedResponses.Get().(*pb.Response), builder.isFull()
 	page := response.Scan
-	page.RowCount, page.ReadTimestamp, page.RemainingSpan = uint32(len(builder.rowStarts)), uint64(readTimestamp), nil
-	if builder.isFull() {
-		page.RemainingSpan = makeRemainingSpan(request, bytes.Clone(getRowKey(builder.getRow(len(builder.rowStarts)-1))))
-	} else if builder.unread != nil {
-		page.RemainingSpan = pb.NewSpan(*builder.unread)
-	}
+	page.RowCount, page.ReadTimestamp = uint32(len(builder.rowStarts)), uint64(readTimestamp)
 	if page.EncodedRows != nil && cap(builder.encodedRows) <= maxSmallPageBytes {
 		page.EncodedRows, builder.encodedRows = builder.encodedRows, page.EncodedRows
 	} else {
 		page.EncodedRows = bytes.Clone(builder.encodedRows)
 	}
-	return response
-}
-
-// RecycleResponse lets a later Scan reuse the memory of response. The caller must hold the only
-// reference to it. It ignores a response without a page, and rows without spare capacity, which may
-// belong to a PageCache.
-func RecycleResponse(response *pb.Response) {
-	if rows := response.Scan.GetEncodedRows(); len(rows) < cap(rows) && cap(rows) <= maxSmallPageBytes {
-		scanResponses.Put(response)
+	if isFull {
+		page.RemainingSpan = makeRemainingSpan(request, getRowKey(page.EncodedRows[builder.rowStarts[page.RowCount-1]:]))
+	} else if builder.unread != nil {
+		page.RemainingSpan = acquireSpan(*builder.unread)
 	}
+	return response
 }
 
 func getRowLimit(request *pb.ScanRequest) int { return int(cmp.Or(request.Limit, pb.DefaultPageRows)) }

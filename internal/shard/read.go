@@ -75,11 +75,12 @@ func (machine *Machine) TryGet(key []byte, readTimestamp hlc.Timestamp, mode lsm
 	} else if err != nil {
 		return nil, fmt.Errorf("get at timestamp %d: %w", readTimestamp, err)
 	}
-	response := &pb.GetResponse{ReadTimestamp: uint64(readTimestamp)}
-	if isFound {
-		response.Row = &pb.Row{Key: key, Value: value, Timestamp: uint64(timestamp)}
+	response := getResponses.Get().(*pb.Response)
+	if response.Get.ReadTimestamp = uint64(readTimestamp); isFound {
+		row := unusedRows.Get().(*pb.Row)
+		row.Key, row.Value, row.Timestamp, response.Get.Row = key, value, uint64(timestamp), row
 	}
-	return &pb.Response{Get: response}, nil
+	return response, nil
 }
 
 // Digest summarizes the visible rows of a span. Each field is a sum over rows, so the digests of
