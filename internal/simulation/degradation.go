@@ -8,6 +8,9 @@ import (
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
+// faultDegradation is any of listDegradations. It occurs only as a lasting fault.
+const faultDegradation Fault = "degradation"
+
 // degradation makes a running machine slow, until repair is called.
 type degradation struct {
 	name string
@@ -58,7 +61,7 @@ func (machine *machine) stopEachSecond() (repair func()) {
 
 // limitBandwidth queues what the machine sends. The link carries a follower's traffic, but not a leader's.
 func (machine *machine) limitBandwidth() (repair func()) {
-	const bytesPerSecond = 25_000
+	const bytesPerSecond, maxQueueTime = 25_000, 3 * time.Second
 	var queueEndTime time.Duration
 	id := machine.id
 	return machine.cluster.world.AddInterceptor(func(from, _ identity.NodeID, _ transport.Channel, payload []byte) (time.Duration, bool) {
@@ -66,6 +69,9 @@ func (machine *machine) limitBandwidth() (repair func()) {
 			return 0, false
 		}
 		now := machine.cluster.getTime()
+		if queueEndTime-now > maxQueueTime {
+			return 0, true
+		}
 		queueEndTime = max(queueEndTime, now) + time.Duration(len(payload))*time.Second/bytesPerSecond
 		return queueEndTime - now, false
 	})

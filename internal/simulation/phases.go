@@ -124,7 +124,7 @@ func (cluster *cluster) runWithFaultyMinority() {
 	var repairs []func()
 	for _, index := range cluster.random.Perm(cluster.machineCount)[:2] {
 		fault := drawElement(cluster.random,
-			FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition)
+			FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition, faultDegradation)
 		faults = append(faults, fault)
 		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration), func() {
 			if target := cluster.machines[index]; target.node != nil {
@@ -134,6 +134,7 @@ func (cluster *cluster) runWithFaultyMinority() {
 	}
 	cluster.runFor(cluster.loadDuration)
 	client := cluster.newClient(false, 10*time.Second)
+	cluster.requireServingShards()
 	cluster.lastingFaults = faults
 	cluster.requireSuccess("a purge with two faulty nodes", func(done func(*pb.Error)) {
 		client.runWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}, cutoffFromClient, done)
@@ -150,6 +151,8 @@ func injectLastingFault(target *machine, fault Fault) (repair func()) {
 	cluster := target.cluster
 	cluster.printEvent("FAULT %s on node %d, lasting", fault, target.id)
 	switch fault {
+	case faultDegradation:
+		return drawElement(cluster.random, listDegradations()...).start(target)
 	case FaultPause:
 		target.process.Pause()
 		return target.process.Resume

@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// servingTimeout is how long a shard with three healthy, connected voters may take for a write.
+const servingTimeout = 10 * time.Second
+
+// requireServingShards runs while at most two nodes are faulty. It fails the run unless one call of a
+// routing client writes to each shard within servingTimeout.
+func (cluster *cluster) requireServingShards() {
+	client, pendingCount := cluster.newClient(true, servingTimeout), 0
+	client.backoffFactor = 1
+	for _, shard := range cluster.listShards() {
+		for index := range cluster.keyCount {
+			if key := makeKey(index); shard.descriptor.GetKeySpan().ContainsKey(key) {
+				pendingCount++
+				write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: cluster.drawValue()}}}
+				client.runWrite(write, cutoffFromClient, func(failure *pb.Error) {
+					if pendingCount--; failure != nil {
+						cluster.reportFailure("shard %d has three healthy voters, but served no write within %v: %v\n%s",
+							shard.descriptor.Id, servingTimeout, failure, cluster.describeReplicas())
+					}
+				})
+				break
+			}
+		}
+	}
+	cluster.runUntil(func() bool { return pendingCount == 0 }, progressTimeout)
+}
