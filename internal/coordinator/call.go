@@ -151,7 +151,7 @@ func (call *shardCall) makeAttempt() {
 		call.done(nil)
 		return
 	}
-	node, isRelay := call.selectNode(segment.Route)
+	node, relayedLeader := call.selectNode(segment.Route)
 	if node == 0 {
 		call.handleFailure(routing.NewNoNodeError(segment.Route))
 		return
@@ -160,8 +160,8 @@ func (call *shardCall) makeAttempt() {
 	if call.job.timeout != 0 {
 		timeout = min(timeout, max(call.startTime+call.job.timeout-call.job.getTime(), routing.MaxBackoff))
 	}
-	if timeout += call.job.transferTime; isRelay {
-		request.Relay = &coordinatorpb.Relay{LeaderNodeId: segment.Route.LeaderNodeId, TimeoutNanoseconds: int64(timeout)}
+	if timeout += call.job.transferTime; relayedLeader != 0 {
+		request.Relay = &coordinatorpb.Relay{LeaderNodeId: uint32(relayedLeader), TimeoutNanoseconds: int64(timeout)}
 	}
 	if call.replicaNode != 0 {
 		call.job.send(node, segment.Route, request, timeout, call.handleResponse)

@@ -34,14 +34,14 @@ func (coordinator *Coordinator) sendProbe(probe *routing.Probe, done func(route 
 	})
 }
 
-// selectNode returns the node for the next attempt, or zero.
-func (call *shardCall) selectNode(route *pb.Route) (node identity.NodeID, isRelay bool) {
+// selectNode returns the node for the next attempt, or zero, and the leader for which that node is a relay.
+func (call *shardCall) selectNode(route *pb.Route) (node, relayedLeader identity.NodeID) {
 	coordinator := call.job.coordinator
-	node, isRelay = coordinator.router.SelectPath(&call.retry, route, coordinator.options.NodeID) // The backoff depends on route.
+	node, relayedLeader = coordinator.router.SelectPath(&call.retry, route, coordinator.options.NodeID) // The backoff depends on route.
 	if call.replicaNode != 0 {
-		return call.replicaNode, false
+		return call.replicaNode, 0
 	}
-	return node, isRelay
+	return node, relayedLeader
 }
 
 // selectVoterPath returns where a message for voter goes: to voter, or to a random relay if voter is not reachable.

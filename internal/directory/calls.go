@@ -84,7 +84,9 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 				handleFailure(routing.NewTransportError(node, err, false))
 			case response.Redirect != nil:
 				directory.ObserveSeed(response.Redirect)
-				handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node))
+				failure := pb.NewError(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "node %d does not lead it", node)
+				failure.Routes = []*pb.Route{response.Redirect.Route}
+				handleFailure(failure)
 			default:
 				directory.search = serviceSearch{}
 				done(response)
@@ -115,8 +117,8 @@ func (directory *Directory) selectServiceNode() (node identity.NodeID, isRelay b
 			return nodes[options.Random.IntN(len(nodes))], false
 		}
 	}
-	node, isRelay = options.Router.SelectPath(&search.retry, options.DirectoryRoutes.Find(nil), options.NodeID)
-	return cmp.Or(node, options.NodeID), isRelay
+	node, relayedLeader := options.Router.SelectPath(&search.retry, options.DirectoryRoutes.Find(nil), options.NodeID)
+	return cmp.Or(node, options.NodeID), relayedLeader != 0
 }
 
 // callAgent makes one attempt. The response is never nil.

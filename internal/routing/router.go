@@ -152,15 +152,20 @@ func (router *Router) reportStall(node identity.NodeID, segment Segment, now tim
 }
 
 // SelectPath is Retry.SelectNode for the node own. If the leader is not reachable, it returns another
-// node's follower, which is to pass the request on to that leader.
-func (router *Router) SelectPath(retry *Retry, route *pb.Route, own identity.NodeID) (node identity.NodeID, isRelay bool) {
-	if leader := identity.NodeID(route.GetLeaderNodeId()); leader != 0 && !router.IsReachable(leader) {
+// node's follower, which is to pass the request on to relayedLeader.
+func (router *Router) SelectPath(retry *Retry, route *pb.Route, own identity.NodeID) (node, relayedLeader identity.NodeID) {
+	leader := identity.NodeID(route.GetLeaderNodeId())
+	// A node that has lost a campaign has a later term than the leader, so its cache refuses that leader.
+	if named := retry.lastFailure.GetRoutes(); leader == 0 && len(named) > 0 {
+		leader = identity.NodeID(named[0].GetLeaderNodeId())
+	}
+	if leader != 0 && !router.IsReachable(leader) {
 		canRelay := func(node identity.NodeID) bool {
 			return node != own && router.IsReachable(node) && isResponsive(router, node)
 		}
 		if node = retry.SelectNode(route, canRelay); node != 0 {
-			return node, true
+			return node, leader
 		}
 	}
-	return retry.SelectNode(route, router.options.IsUp), false
+	return retry.SelectNode(route, router.options.IsUp), 0
 }

@@ -1,0 +1,89 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// probedCluster has stalled attempts on node 1, which leads every shard.
+type probedCluster struct {
+	*Router
+	world  *simenv.World
+	routes []*pb.Route
+	// leader and term are what the nodes answer, after their latencies.
+	leader                     uint32
+	term                       uint64
+	latencies                  map[identity.NodeID]time.Duration
+	probeCount, withdrawnCount int
+}
+
+const probedShardCount, attemptsPerShard = 50, 10
+
+func startProbedCluster(latencies map[identity.NodeID]time.Duration) *probedCluster {
+	cluster := &probedCluster{world: simenv.NewWorld(1), leader: 1, term: 1, latencies: latencies}
+	cluster.Router = NewRouter(RouterOptions{
+		Loop: cluster.world, Random: cluster.world.NewRandom(), IsUp: func(identity.NodeID) bool { return true },
+		SendProbe: func(probe *Probe, done func(*pb.Route, bool)) {
+			cluster.probeCount++
+			cluster.world.Schedule(max(latencies[probe.Node], time.Millisecond), func() {
+				route := probe.Segment.Route
+				if route.Term != cluster.term {
+					route = &pb.Route{Shard: route.Shard, LeaderNodeId: cluster.leader, Term: cluster.term}
+					cluster.routes[route.Shard.Id] = route
+				}
+				done(route, true)
+			})
+		},
+	})
+	for id := range uint64(probedShardCount) {
+		cluster.routes = append(cluster.routes, newRoute(id, 1, "", "", 1, 1))
+		for range attemptsPerShard {
+			cluster.BeginRequest(1)
+			cluster.Watch(&Attempt{
+				Node: 1, Route: cluster.routes[id], FindSegment: func() Segment { return Segment{Route: cluster.routes[id]} },
+				Withdraw: func(*pb.Error) { cluster.withdrawnCount++ },
+			})
+		}
+	}
+	return cluster
+}
+
+func TestBusyLeaderGetsNoDuplicatesAndFewProbes(t *testing.T) {
+	for _, latency := range []time.Duration{0, 400 * time.Millisecond, time.Hour} {
+		cluster := startProbedCluster(map[identity.NodeID]time.Duration{1: latency, 2: latency, 3: latency, 4: latency, 5: latency})
+		cluster.world.RunFor(10 * time.Second)
+		require.Zero(t, cluster.withdrawnCount, latency)
+		require.Less(t, cluster.probeCount, 120, latency)
+	}
+}
+
+func TestOneChangedLeaderCausesProbesOfEveryShard(t *testing.T) {
+	cluster := startProbedCluster(map[identity.NodeID]time.Duration{1: time.Hour})
+	cluster.world.RunFor(350 * time.Millisecond)
+	require.Less(t, cluster.probeCount, 15)
+	cluster.leader, cluster.term = 2, 2
+	cluster.world.RunFor(80 * time.Millisecond)
+	require.Equal(t, probedShardCount*attemptsPerShard, cluster.withdrawnCount)
+}
+
+func TestAttemptsStayInTheirCallerWhileNoNodeLeads(t *testing.T) {
+	cluster := startProbedCluster(map[identity.NodeID]time.Duration{1: time.Hour})
+	cluster.leader, cluster.term = 0, 2
+	cluster.world.RunFor(2 * time.Second)
+	require.False(t, cluster.IsBypassed(1))
+	require.Zero(t, cluster.withdrawnCount)
+}
+
+func TestLeaderOfAnEarlierTermIsReachedThroughARelay(t *testing.T) {
+	router := NewRouter(RouterOptions{IsUp: func(node identity.NodeID) bool { return node != 4 }})
+	var retry Retry
+	retry.RecordFailure(&pb.Error{Code: pb.ErrorCode_ERROR_CODE_NOT_LEADER, Routes: []*pb.Route{newRoute(2, 1, "", "", 4, 7)}})
+	_, relayedLeader := router.SelectPath(&retry, newRoute(2, 1, "", "", 0, 8), 5)
+	require.EqualValues(t, 4, relayedLeader)
+}
