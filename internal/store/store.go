@@ -160,8 +160,8 @@ func (store *Store) Close() error {
 	return errors.Join(store.log.Close(), store.engine.Close())
 }
 
-// GetSyncDelay returns the age of the log write in progress, or zero.
-func (store *Store) GetSyncDelay() time.Duration { return store.log.GetSyncDelay() }
+// GetSyncDelay returns the age of the log write in progress, plus the time for those that wait.
+func (store *Store) GetSyncDelay() time.Duration { return store.log.EstimateBacklogDelay() }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
 func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
