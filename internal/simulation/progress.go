@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // servingTimeout is how long a shard with three healthy, connected voters may take for a write.
@@ -15,6 +16,9 @@ func (cluster *cluster) requireServingShards() {
 	client, pendingCount := cluster.newClient(true, servingTimeout), 0
 	client.backoffFactor = 1
 	for _, shard := range cluster.listShards() {
+		if shard.descriptor.GetShardID() == identity.DirectoryShardID {
+			continue
+		}
 		for index := range cluster.keyCount {
 			if key := makeKey(index); shard.descriptor.GetKeySpan().ContainsKey(key) {
 				pendingCount++
