@@ -41,6 +41,8 @@ type healthReport struct {
 	// stall is the longest delay of the loop, which decays over Probation.
 	stall           time.Duration
 	current, recent latencies
+	// downCount is the number of its peers that are down.
+	downCount uint16
 }
 
 // health is the own node's state.
@@ -70,6 +72,12 @@ func (monitor *Monitor) IsStable(node identity.NodeID) bool {
 	return monitor.CanLead(node) && (state == nil || monitor.getUptime()-state.upTime >= min(Probation, state.upTime))
 }
 
+// IsBetterConnected reports whether node can lead, and fewer of its peers are down than of this node's.
+func (monitor *Monitor) IsBetterConnected(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && monitor.CanLead(node) && state.report.downCount < monitor.health.report.downCount
+}
+
 func (monitor *Monitor) getUptime() time.Duration {
 	return monitor.options.Loop.GetMonotonicTime() - monitor.startTime
 }
@@ -81,6 +89,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 		health.disk.addSample(monitor.options.GetSyncDelay())
 	}
 	report.stall = min(max(stall, decayStall(report.stall)), maxStall)
+	report.downCount = uint16(len(monitor.peers) - monitor.GetStats().LiveCount)
 	health.loop.addSample(stall)
 	network := monitor.estimateNetwork()
 	monitor.stats.RoundTrip = network.sustained

@@ -35,7 +35,7 @@ func (restrictions Restriction) ListNames() (names []string) {
 	return names
 }
 
-const heartbeatBytes = 98
+const heartbeatBytes = 100
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -67,7 +67,7 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
 	}
-	return buffer
+	return binary.LittleEndian.AppendUint16(buffer, report.downCount)
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
@@ -84,9 +84,10 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 		holdDelay:    readDuration(26),
 		silence:      readDuration(34),
 		report: healthReport{
-			stall:   readDuration(42),
-			current: latencies{readDuration(50), readDuration(58), readDuration(66)},
-			recent:  latencies{readDuration(74), readDuration(82), readDuration(90)},
+			stall:     readDuration(42),
+			current:   latencies{readDuration(50), readDuration(58), readDuration(66)},
+			recent:    latencies{readDuration(74), readDuration(82), readDuration(90)},
+			downCount: binary.LittleEndian.Uint16(payload[98:]),
 		},
 	}
 	return message, message.silence >= 0

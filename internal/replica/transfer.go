@@ -70,10 +70,21 @@ func (leadership *leadership) requestTransfer() {
 	}
 }
 
-// transferIfIneligible gives up the leadership of a node that drains or is degraded, or whose clock is faulty.
+// transferIfIneligible gives up the leadership of a node that drains, is degraded or has a wrong clock. So does a leader
+// whose only reachable quorum needs a degraded follower, if another follower reaches more nodes.
 func (leadership *leadership) transferIfIneligible() {
-	if host := leadership.replica.host; !host.Liveness.CanLead(host.Node) {
+	replica := leadership.replica
+	monitor := replica.host.Liveness
+	isHealthy := func(follower *follower) bool { return replica.isLive(follower.ID) && !monitor.IsDegraded(follower.ID.GetNode()) }
+	switch {
+	case !monitor.CanLead(replica.host.Node):
 		leadership.requestTransfer()
+	case replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime && !leadership.hasQuorumOf(isHealthy):
+		for _, follower := range leadership.followers {
+			if node := follower.ID.GetNode(); monitor.IsBetterConnected(node) && replica.TransferLeadership(node) == nil {
+				return
+			}
+		}
 	}
 }
 
