@@ -49,6 +49,8 @@ type healthReport struct {
 type health struct {
 	report     healthReport
 	loop, disk estimator
+	// medianRoundTrip is that of the last tick.
+	medianRoundTrip time.Duration
 	// symptoms stay set until recoveryTime, a monotonic time that is probation after they were last observed.
 	symptoms                Restriction
 	recoveryTime, probation time.Duration
@@ -72,6 +74,24 @@ func (monitor *Monitor) IsStable(node identity.NodeID) bool {
 	return monitor.CanLead(node) && (state == nil || monitor.getUptime()-state.upTime >= min(Probation, state.upTime))
 }
 
+// IsDelayed reports whether the round trip to node has just exceeded the timeout. Its followers then replace it, because
+// its own transfers would wait in the same queue. It holds for one Timeout per Probation, in case they cannot.
+func (monitor *Monitor) IsDelayed(node identity.NodeID) bool {
+	state := monitor.peers[node]
+	return state != nil && state.delayedTime != 0 && monitor.getUptime()-state.delayedTime < Timeout
+}
+
+func (monitor *Monitor) publishDelays() {
+	for _, state := range monitor.sortedPeers {
+		roundTrip, now := state.roundTrip.current-state.report.stall-monitor.health.report.stall, monitor.getUptime()
+		if state.isLive && roundTrip > max(monitor.stats.Timeout, toleranceFactor*monitor.health.medianRoundTrip) &&
+			(state.delayedTime == 0 || now-state.delayedTime > Probation) {
+			state.delayedTime, state.upTime = now, now
+			monitor.publishEvent(state.node, EventDelayed)
+		}
+	}
+}
+
 // IsBetterConnected reports whether node can lead, and fewer of its peers are down than of this node's.
 func (monitor *Monitor) IsBetterConnected(node identity.NodeID) bool {
 	state := monitor.peers[node]
@@ -92,7 +112,7 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 	report.downCount = uint16(len(monitor.peers) - monitor.GetStats().LiveCount)
 	health.loop.addSample(stall)
 	network := monitor.estimateNetwork()
-	monitor.stats.RoundTrip = network.sustained
+	monitor.stats.RoundTrip, health.medianRoundTrip = network.sustained, network.current
 
 	// A node that does not stall keeps a short timeout, so that a majority of such nodes replaces a leader that does.
 	commonStall := monitor.findCommonValue(report.stall, func(state *peer) (time.Duration, bool) { return state.report.stall, true })

@@ -37,6 +37,7 @@ const (
 	EventDown                     // IsLive became false.
 	EventRestarted                // The peer has a new boot ID, whether or not it was seen down.
 	EventEligibility              // The restrictions of a live peer, or of the own node, changed.
+	EventDelayed                  // IsDelayed became true.
 )
 
 // Options configures a Monitor.
@@ -89,6 +90,8 @@ type peer struct {
 	// roundTrip includes the wait for both loops. roundTripSample is the longest one since the last tick.
 	roundTrip       estimator
 	roundTripSample time.Duration
+	// delayedTime is this node's uptime at the last EventDelayed, or zero.
+	delayedTime time.Duration
 	// upTime is this node's uptime when the peer last came up, restarted or became degraded, or zero.
 	upTime time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
@@ -247,6 +250,7 @@ func (monitor *Monitor) runTick() {
 	}
 	restrictions := monitor.restrictions&RestrictionDraining | monitor.updateHealth(stall)
 	monitor.expirePeers()
+	monitor.publishDelays()
 	monitor.updateClockReference()
 	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
 		restrictions |= RestrictionClockOffset

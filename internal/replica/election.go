@@ -104,7 +104,7 @@ func (elector *elector) getCampaignDelay() time.Duration {
 
 func (elector *elector) hasLiveLeader() bool {
 	replica := elector.replica
-	return replica.leaderID != 0 && replica.isLive(replica.leaderID)
+	return replica.leaderID != 0 && replica.isLive(replica.leaderID) && !replica.host.Liveness.IsDelayed(replica.leaderID.GetNode())
 }
 
 func (replica *Replica) isPreferred(left, right identity.ReplicaID) bool {
@@ -172,7 +172,7 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 	if peer == nil && node != replica.leaderID.GetNode() {
 		return
 	}
-	hasFailed := event == liveness.EventDown || event == liveness.EventRestarted
+	hasFailed := event == liveness.EventDown || event == liveness.EventRestarted || event == liveness.EventDelayed
 	switch {
 	case replica.isClosed:
 	case replica.leadership != nil:
@@ -187,8 +187,9 @@ func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool)
 	replica.election.rank = message.rank
 	replica.lag.observeLeaderCommit(message.Raft.CommitIndex)
 	replica.fence.recordLeaderFloor(message.Raft.Term, message.Floor)
-	// A leader that can send but not receive would interrupt each election of its successor.
-	if message.Raft.Term <= replica.raft.GetTerm() && replica.host.Liveness.IsOneWay(message.From.GetNode()) {
+	// A leader that can send but not receive, or whose messages are queued, would interrupt each election of its successor.
+	monitor, node := replica.host.Liveness, message.From.GetNode()
+	if message.Raft.Term <= replica.raft.GetTerm() && (monitor.IsOneWay(node) || monitor.IsDelayed(node)) {
 		return false
 	}
 	return message.Raft.Type != raft.Append || !replica.lag.refusesEntries()

@@ -13,28 +13,25 @@ const faultDegradation Fault = "degradation"
 
 // degradation makes a running machine slow, until repair is called.
 type degradation struct {
-	name string
-	// maxLatency is the longest write that it may cause.
-	maxLatency time.Duration
-	start      func(target *machine) (repair func())
+	name  string
+	start func(target *machine) (repair func())
 }
 
 func listDegradations() []degradation {
 	return []degradation{
-		{"delay of 100 ms", time.Second, func(target *machine) func() {
+		{"delay of 100 ms", func(target *machine) func() {
 			return target.setSendLatency(simenv.Latency{Min: 100 * time.Millisecond, Max: 101 * time.Millisecond})
 		}},
 		// TCP turns a lost packet into a delay of all later ones.
-		{"loss of 20%", time.Second, func(target *machine) func() {
+		{"loss of 20%", func(target *machine) func() {
 			return target.setSendLatency(simenv.Latency{Max: time.Millisecond, TailProbability: 0.2, TailMax: 400 * time.Millisecond})
 		}},
-		{"stops of 350 ms", time.Second, (*machine).stopEachSecond},
-		{"slow disk", time.Second, func(target *machine) func() {
+		{"stops of 350 ms", (*machine).stopEachSecond},
+		{"slow disk", func(target *machine) func() {
 			target.setSyncDuration(150 * time.Millisecond)
 			return func() { target.setSyncDuration(0) }
 		}},
-		// The transfers wait in the link's queue too.
-		{"slow link", 1500 * time.Millisecond, (*machine).limitBandwidth},
+		{"slow link", (*machine).limitBandwidth},
 	}
 }
 

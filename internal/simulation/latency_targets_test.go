@@ -97,11 +97,11 @@ func (machine *machine) countDataLeaderships() (count int) {
 }
 
 // requireSmallCost checks the latencies for 10 s after startFault.
-func (load *timedLoad) requireSmallCost(maxLatency time.Duration, startFault func()) {
+func (load *timedLoad) requireSmallCost(startFault func()) {
 	healthy := load.measureFor(3 * time.Second)
 	startFault()
 	early, late := load.measureFor(5*time.Second), load.measureFor(5*time.Second)
-	requireAtMost(load.t, "longest write", max(slices.Max(early()), slices.Max(late())), maxLatency)
+	requireAtMost(load.t, "longest write", max(slices.Max(early()), slices.Max(late())), time.Second)
 	load.healthy, load.degraded = healthy(), late()
 }
 
@@ -113,7 +113,7 @@ func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 				runTimedScenario(t, 1, func(load *timedLoad) {
 					order := load.random.Perm(founderCount)
 					var repairs []func()
-					load.requireSmallCost(max(first.maxLatency, selected[len(selected)-1].maxLatency), func() {
+					load.requireSmallCost(func() {
 						for index, fault := range selected {
 							repairs = append(repairs, fault.start(load.machines[order[index]]))
 						}
@@ -138,7 +138,7 @@ func TestClientGoesAroundItsFaultyPathToALeader(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			runTimedScenario(t, 1, func(load *timedLoad) {
 				client, target := load.clients[0], drawElement(load.random, load.machines...)
-				load.requireSmallCost(time.Second, func() { client.pathDelays[target.id] = delay })
+				load.requireSmallCost(func() { client.pathDelays[target.id] = delay })
 				require.True(t, client.IsBypassed(target.id))
 				clear(client.pathDelays)
 				require.True(t, load.waitUntil(func() bool { return !client.IsBypassed(target.id) }, 7*time.Second))
