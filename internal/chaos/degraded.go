@@ -49,7 +49,8 @@ func init() {
 		})
 	}
 	registerScenario(Scenario{
-		Name: "client-partition", Summary: "The client cannot reach one node; no write takes over 1 s", Run: runClientPartition, HasShortForm: true,
+		Name: "client-partition", Summary: "The client cannot reach one node; no write takes over 1 s",
+		Run: runClientPartition, HasShortForm: true,
 	})
 	registerScenario(Scenario{
 		Name: "many-clients", Summary: "1,000 clients have normal latency 2 s after all nodes pause for 1 s", Run: runManyClients,

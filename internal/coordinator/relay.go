@@ -64,7 +64,8 @@ func (coordinator *Coordinator) selectVoterPath(message *coordinatorpb.VoterRequ
 func (coordinator *Coordinator) relayVoterRequests(message *coordinatorpb.VoterRequests, respond func(*coordinatorpb.VoterResponses)) {
 	coordinator.stats.RelayCount++
 	voter, relayed := identity.NodeID(message.RelayedNodeId), &coordinatorpb.VoterRequests{Requests: message.Requests}
-	voterMethod.Call(coordinator.options.Endpoint, voter, relayed, routing.AttemptTimeout, func(reply *coordinatorpb.VoterResponses, _ error) {
+	endpoint := coordinator.options.Endpoint
+	voterMethod.Call(endpoint, voter, relayed, routing.AttemptTimeout, func(reply *coordinatorpb.VoterResponses, _ error) {
 		respond(&coordinatorpb.VoterResponses{Responses: reply.GetResponses()})
 	})
 }

@@ -58,7 +58,7 @@ func (call *leaderCall) scheduleRetry(failure *pb.Error, attempt func()) bool {
 
 // callService sends an idempotent request to the service. The response is never nil.
 func (directory *Directory) callService(request *directorypb.ServiceRequest, timeout time.Duration, done func(*directorypb.ServiceResponse)) {
-	call, router := directory.newLeaderCall(timeout), directory.options.Router
+	call, router, endpoint := directory.newLeaderCall(timeout), directory.options.Router, directory.options.Endpoint
 	findSegment := func() routing.Segment { return directory.options.DirectoryRoutes.FindSegment(nil) }
 	var makeAttempt func()
 	handleFailure := func(failure *pb.Error) {
@@ -77,7 +77,7 @@ func (directory *Directory) callService(request *directorypb.ServiceRequest, tim
 		attempt := &routing.Attempt{Node: node, Route: findSegment().Route, FindSegment: findSegment, Withdraw: handleFailure}
 		router.Watch(attempt)
 		router.BeginRequest(node)
-		method.Call(directory.options.Endpoint, node, request, routing.AttemptTimeout, func(response *directorypb.ServiceResponse, err error) {
+		method.Call(endpoint, node, request, routing.AttemptTimeout, func(response *directorypb.ServiceResponse, err error) {
 			switch router.EndRequest(node, err == nil); {
 			case !attempt.Finish():
 			case err != nil:

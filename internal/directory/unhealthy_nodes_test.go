@@ -15,7 +15,9 @@ import (
 const shortRepairDelay = 20 * time.Second
 
 func (cluster *testCluster) hasReplicas(target *testNode) bool {
-	return slices.ContainsFunc(cluster.listDescriptors(), func(shard *pb.ShardDescriptor) bool { return shard.FindReplica(target.id) != nil })
+	return slices.ContainsFunc(cluster.listDescriptors(), func(shard *pb.ShardDescriptor) bool {
+		return shard.FindReplica(target.id) != nil
+	})
 }
 
 func (cluster *testCluster) delayMessages(from *testNode) {

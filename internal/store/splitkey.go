@@ -91,7 +91,8 @@ func (load *loadSamples) findSplitKey() (best []byte) {
 	// Ascending keys divide evenly in hindsight, but the latest requests, like all future ones, are on one side.
 	slices.SortFunc(extents, func(left, right requestExtent) int { return cmp.Compare(right.sequence, left.sequence) })
 	isBelow := func(extent requestExtent) bool { return bytes.Compare(extent.lowest, best) < 0 }
-	if !slices.ContainsFunc(extents[:minSideSampleCount], func(extent requestExtent) bool { return isBelow(extent) != isBelow(extents[0]) }) {
+	isOnOtherSide := func(extent requestExtent) bool { return isBelow(extent) != isBelow(extents[0]) }
+	if !slices.ContainsFunc(extents[:minSideSampleCount], isOnOtherSide) {
 		return nil
 	}
 	return best
