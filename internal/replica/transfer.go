@@ -75,7 +75,9 @@ func (leadership *leadership) requestTransfer() {
 func (leadership *leadership) transferIfIneligible() {
 	replica := leadership.replica
 	monitor := replica.host.Liveness
-	isHealthy := func(follower *follower) bool { return replica.isLive(follower.ID) && !monitor.IsDegraded(follower.ID.GetNode()) }
+	isHealthy := func(follower *follower) bool {
+		return replica.isLive(follower.ID) && !monitor.IsDegraded(follower.ID.GetNode())
+	}
 	switch {
 	case !monitor.CanLead(replica.host.Node):
 		leadership.requestTransfer()
