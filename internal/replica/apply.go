@@ -33,10 +33,10 @@ type applier struct {
 	isRunning bool
 }
 
-func (apply *applier) releaseEntries() {
-	clear(apply.entries)
-	if apply.entries = apply.entries[:0]; cap(apply.entries) > maxRetainedEntryCount {
-		apply.entries = nil
+func (applier *applier) releaseEntries() {
+	clear(applier.entries)
+	if applier.entries = applier.entries[:0]; cap(applier.entries) > maxRetainedEntryCount {
+		applier.entries = nil
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -74,12 +75,19 @@ func newCutoffRequest() *pb.Request {
 }
 
 // logOnLeaderAlone makes the leader of firstShard log an entry that leads the clocks by lead, and
-// that no follower receives.
+// that no follower receives. Two followers get none of its polls, so each of their quorums has that entry.
 func (scenario *scenario) logOnLeaderAlone(lead time.Duration) (leader *machine, timestamp hlc.Timestamp) {
 	scenario.putKey(1, 1)
 	scenario.runFor(time.Second)
 	leader, timestamp = scenario.listVoters()[0], hlc.FromTime(scenario.world.GetWallTime().Add(lead))
-	scenario.dropShardMessages(firstShard)
+	unpolled := scenario.listVoters()[3:]
+	scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, payload []byte) bool {
+		if channel == transport.ChannelReplica {
+			shardID, _ := replica.ClassifyMessage(payload)
+			return shardID != firstShard
+		}
+		return channel != transport.ChannelRPC || from != leader.id || to != unpolled[0].id && to != unpolled[1].id
+	})
 	scenario.advanceShard(makeKey(1), timestamp)
 	scenario.runFor(50 * time.Millisecond)
 	return leader, timestamp
