@@ -4,12 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"iter"
 	"slices"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -42,25 +38,31 @@ func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error)
 	return response.GetGet().GetRow(), err
 }
 
+func (catalog *Catalog) readPage(ctx context.Context, scan *pb.ScanRequest) (rows []*pb.Row, remaining *pb.Span, _ error) {
+	response, err := catalog.ServeDirectory(ctx, &pb.Request{Scan: scan})
+	if err != nil {
+		return nil, nil, err
+	}
+	var page pb.ScanResponse
+	err = page.UnmarshalVT(response.Scan.EncodedRows)
+	return page.Rows, response.Scan.RemainingSpan, err
+}
+
 // scanRows yields the latest rows of span, page by page. An error is yielded last.
 func (catalog *Catalog) scanRows(ctx context.Context, span keyspan.Span, reverse bool, pageLength int) iter.Seq2[*pb.Row, error] {
 	return func(yield func(*pb.Row, error) bool) {
 		for remaining := pb.NewSpan(span); remaining != nil && !span.IsEmpty(); {
-			var page pb.ScanResponse
-			response, err := catalog.ServeDirectory(ctx, &pb.Request{Scan: &pb.ScanRequest{Span: remaining, Reverse: reverse, Limit: uint32(pageLength)}})
-			if err == nil {
-				err = page.UnmarshalVT(response.Scan.EncodedRows)
-			}
+			rows, unread, err := catalog.readPage(ctx, &pb.ScanRequest{Span: remaining, Reverse: reverse, Limit: uint32(pageLength)})
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, row := range page.Rows {
+			for _, row := range rows {
 				if !yield(row, nil) {
 					return
 				}
 			}
-			remaining = response.Scan.RemainingSpan
+			remaining = unread
 		}
 	}
 }
@@ -141,8 +143,8 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 	ids := keyspan.Span{Start: makeSpanAfter("", hlc.Timestamp(request.CommittedAfter)).Start, End: []byte(request.PageToken)}
 	purges := catalog.scanReceipts(ctx, addPrefix(receiptPrefix, ids), limit+1)
 	span := request.Span.GetKeySpan()
-	if len(getCoveringPrefix(span)) > 0 {
-		purges = catalog.searchReceipts(ctx, span, ids, limit)
+	if len(span.Start) > 0 || !span.IsUnbounded() {
+		purges = catalog.searchReceipts(ctx, span, ids, hlc.Timestamp(request.CommittedAfter), limit)
 	}
 	response, pageBytes := new(pb.ListPurgesResponse), 0
 	for purge, err := range purges {
@@ -160,7 +162,8 @@ func (catalog *Catalog) List(ctx context.Context, request *pb.ListPurgesRequest)
 	}
 	// This is read last, so that it covers the rows that expired during the scan.
 	expired, err := catalog.getRow(ctx, expiredKey)
-	response.ExpiredThrough = uint64(parseTimestamp(expired.GetValue()))
+	bounds := parseExpiryBounds(expired)
+	response.ExpiredThrough = uint64(max(bounds.complete, bounds.partial))
 	return response, err
 }
 
@@ -171,79 +174,4 @@ func addPrefix(prefix string, span keyspan.Span) keyspan.Span {
 		result.End = makePrefixSpan(prefix).End
 	}
 	return result
-}
-
-// searchReceipts yields, newest first, the receipts in ids whose span rows overlap span.
-func (catalog *Catalog) searchReceipts(ctx context.Context, span, ids keyspan.Span, limit int) iter.Seq2[*pb.Purge, error] {
-	return func(yield func(*pb.Purge, error) bool) {
-		for {
-			candidates, err := catalog.findCandidates(ctx, span, ids, limit+1)
-			purges := make([]*pb.Purge, len(candidates))
-			var group errgroup.Group
-			group.SetLimit(readConcurrency)
-			for index, purgeID := range candidates {
-				group.Go(func() (err error) {
-					purges[index], err = catalog.FindByID(ctx, purgeID)
-					return err
-				})
-			}
-			if err = cmp.Or(err, group.Wait()); err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, purge := range purges {
-				if purge != nil && !yield(purge, nil) {
-					return
-				}
-			}
-			if len(candidates) <= limit {
-				return
-			}
-			ids.End = []byte(candidates[limit])
-		}
-	}
-}
-
-// findCandidates returns, in descending order, the count highest IDs in ids that have a span row
-// which overlaps span. It reads the rows of each shorter covering prefix, and of all longer ones.
-func (catalog *Catalog) findCandidates(ctx context.Context, span, ids keyspan.Span, count int) ([]string, error) {
-	keepHighest := func(purgeIDs []string) []string {
-		slices.SortFunc(purgeIDs, func(left, right string) int { return strings.Compare(right, left) })
-		purgeIDs = slices.Compact(purgeIDs)
-		return purgeIDs[:min(len(purgeIDs), count)]
-	}
-	prefix := getCoveringPrefix(span)
-	found := make([][]string, len(prefix)+1)
-	var group errgroup.Group
-	group.SetLimit(readConcurrency)
-	for length := range found {
-		group.Go(func() error {
-			rowSpan, isOrdered := makePrefixSpan(fmt.Sprintf("%s%x", spanPrefix, prefix)), length < len(prefix)
-			if isOrdered {
-				rowSpan = addPrefix(fmt.Sprintf("%s%x/", spanPrefix, prefix[:length]), ids)
-			}
-			for row, err := range catalog.scanRows(ctx, rowSpan, true, 0) {
-				var hull pb.Span
-				if err == nil {
-					err = hull.UnmarshalVT(row.Value)
-				}
-				if err != nil {
-					return err
-				}
-				if purgeID := getPurgeID(row.Key); ids.ContainsKey([]byte(purgeID)) && hull.GetKeySpan().Overlaps(span) {
-					found[length] = append(found[length], purgeID)
-				}
-				if len(found[length]) >= 2*count {
-					if found[length] = keepHighest(found[length]); isOrdered && len(found[length]) == count {
-						break
-					}
-				}
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return keepHighest(slices.Concat(found...)), nil
 }

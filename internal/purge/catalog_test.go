@@ -25,14 +25,18 @@ import (
 type testCluster struct {
 	Catalog
 	serveData       ServeFunc
-	t               *testing.T
+	t               testing.TB
 	mutex           sync.Mutex
 	directory, data *shard.Machine
 	now             hlc.Timestamp
 }
 
 func newTestCluster(t *testing.T) *testCluster {
-	engine, _, err := lsm.Open(lsm.Options{FS: memfs.New(rand.New(rand.NewPCG(1, 1))), Directory: "/data"})
+	return openTestCluster(t, lsm.Options{FS: memfs.New(rand.New(rand.NewPCG(1, 1))), Directory: "/data"})
+}
+
+func openTestCluster(t testing.TB, options lsm.Options) *testCluster {
+	engine, _, err := lsm.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	replicas := []*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, 1))}}
@@ -41,6 +45,7 @@ func newTestCluster(t *testing.T) *testCluster {
 	cluster := &testCluster{t: t, directory: machines[0], data: machines[1], now: hlc.MinValidTimestamp}
 	cluster.Catalog = Catalog{ServeDirectory: cluster.makeServeFunc(cluster.directory)}
 	cluster.serveData = cluster.makeServeFunc(cluster.data)
+	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(uncheckedThroughKey)}}})
 	return cluster
 }
 
@@ -124,15 +129,18 @@ func drawSpan(random *rand.Rand) keyspan.Span {
 
 func TestListMatchesALinearSearch(t *testing.T) {
 	cluster, random := newTestCluster(t), rand.New(rand.NewPCG(1, 2))
+	var receipts []*shardpb.Receipt
 	for range 300 {
 		write := &pb.WriteRequest{Cutoff: uint64(cluster.now)}
 		for range 1 + random.IntN(2) {
 			write.RangeDeletes = append(write.RangeDeletes, pb.NewSpan(drawSpan(random)))
 		}
 		cluster.requireWrite(cluster.serveData, write)
+		receipts = append(receipts, cluster.data.GetState().Receipts...)
+		if cluster.publishReceipts(); random.IntN(60) == 0 {
+			require.NoError(t, cluster.directory.BeginCheckpoint().Publish())
+		}
 	}
-	receipts := cluster.data.GetState().Receipts
-	cluster.publishReceipts()
 	for range 100 {
 		span, after := drawSpan(random), receipts[random.IntN(len(receipts))].CommitTimestamp*random.Uint64N(2)
 		var expected, actual []string

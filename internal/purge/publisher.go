@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -29,6 +30,8 @@ type publisher struct {
 	// lastShardID is where the previous round ended.
 	lastShardID identity.ShardID
 	isRunning   bool
+	// hasUncheckedMark is set once uncheckedThroughKey is known to exist.
+	hasUncheckedMark bool
 }
 
 type unpublished struct {
@@ -110,6 +113,16 @@ func (publisher *publisher) writeRows(rows []*pb.Mutation, done func(*pb.Error))
 		done(nil)
 		return
 	}
+	if !publisher.hasUncheckedMark {
+		publisher.service.markUncheckedReceipts(func(failure *pb.Error) {
+			if publisher.hasUncheckedMark = failure == nil; failure != nil {
+				done(failure)
+			} else {
+				publisher.writeRows(rows, done)
+			}
+		})
+		return
+	}
 	write, isAdded := new(pb.WriteRequest), map[string]bool{}
 	for writeBytes := 0; len(rows) > 0 && writeBytes < 4*maxWriteBytes; rows = rows[1:] {
 		if key := string(rows[0].Key); !isAdded[key] {
@@ -120,7 +133,7 @@ func (publisher *publisher) writeRows(rows []*pb.Mutation, done func(*pb.Error))
 		if response.Error != nil {
 			done(response.Error)
 		} else {
-			publisher.writeRows(rows, done)
+			publisher.writeRows(append(rows, makeEarlyRows(write.Mutations, hlc.Timestamp(response.Write.CommitTimestamp))...), done)
 		}
 	})
 }

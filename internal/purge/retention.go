@@ -1,13 +1,13 @@
 package purge
 
 import (
+	"bytes"
 	"strconv"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // marksPerDeadline sets the resolution of the recorded time of erasure.
@@ -21,29 +21,28 @@ type runningTime struct {
 }
 
 func parseRunningTime(mark *pb.Row) time.Duration {
-	nanoseconds, _ := strconv.ParseInt(string(mark.Value), 10, 64) // Format version 1 stored no value.
+	if suffix, isPartial := bytes.CutPrefix(mark.GetKey(), []byte(partialMarkPrefix)); isPartial {
+		_, nanoseconds, _ := bytes.Cut(suffix, []byte("/"))
+		return time.Duration(parseTimestamp(nanoseconds))
+	}
+	nanoseconds, _ := strconv.ParseInt(string(mark.GetValue()), 10, 64) // Format version 1 stored no value.
 	return time.Duration(nanoseconds)
 }
 
 // readRunningTime calls done with the current count, unless the directory fails. Outages and changes of leader lose time.
 func (service *Service) readRunningTime(done func(time.Duration)) {
-	scan := &pb.ScanRequest{Span: pb.NewSpan(makePrefixSpan(markPrefix)), Reverse: true, Limit: 1}
-	service.options.Coordinator.ServeDirectory(&pb.Request{Scan: scan}, func(response *pb.Response) {
-		var page pb.ScanResponse
-		if response.Error != nil || page.UnmarshalVT(response.Scan.GetEncodedRows()) != nil {
-			return
-		}
-		if len(page.Rows) == 0 && response.Scan.RemainingSpan != nil {
-			return // The page ended at a limit before the newest mark. The next period repeats it.
-		}
-		current, known := runningTime{seenTime: service.options.Loop.GetMonotonicTime()}, &service.runningTime
-		if len(page.Rows) > 0 {
-			current.stored = parseRunningTime(page.Rows[0])
-		}
-		if known.seenTime == 0 || known.stored != current.stored {
-			*known = current
-		}
-		done(known.stored + current.seenTime - known.seenTime)
+	service.findLastRow(pb.NewSpan(makePrefixSpan(markPrefix)), func(mark *pb.Row, markFailure *pb.Error) {
+		service.findLastRow(pb.NewSpan(makePrefixSpan(partialMarkPrefix)), func(partialMark *pb.Row, failure *pb.Error) {
+			if markFailure != nil || failure != nil {
+				return
+			}
+			current := runningTime{max(parseRunningTime(mark), parseRunningTime(partialMark)), service.options.Loop.GetMonotonicTime()}
+			known := &service.runningTime
+			if known.seenTime == 0 || known.stored != current.stored {
+				*known = current
+			}
+			done(known.stored + current.seenTime - known.seenTime)
+		})
 	})
 }
 
@@ -65,22 +64,23 @@ func (service *Service) scheduleRetention() {
 
 func (service *Service) markErasure(elapsed time.Duration) {
 	marks, written := service.options.Directory.GetWatermarks(), runningTime{elapsed, service.options.Loop.GetMonotonicTime()}
-	service.writeMark(markPrefix, marks.GetLowest(), strconv.AppendInt(nil, int64(elapsed), 10), func() { service.runningTime = written })
+	service.writeMark(markPrefix, marks.GetLowest(), "", strconv.AppendInt(nil, int64(elapsed), 10), written)
 	if len(marks.Lagging) > 0 {
-		service.writeMark(partialMarkPrefix, marks.Base, mustMarshal(directorypb.NewWatermarks(marks)), func() {})
+		suffix := "/" + formatTimestamp(hlc.Timestamp(elapsed))
+		service.writeMark(partialMarkPrefix, marks.Base, suffix, mustMarshal(directorypb.NewWatermarks(marks)), written)
 	}
 }
 
-func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, value []byte, onStored func()) {
+func (service *Service) writeMark(prefix string, watermark hlc.Timestamp, suffix string, value []byte, written runningTime) {
 	watermark = min(watermark, service.options.Clock.GetPhysicalTime())
 	if watermark <= max(service.markedThrough[prefix], hlc.MinValidTimestamp) {
 		return
 	}
-	key := []byte(prefix + formatTimestamp(watermark))
+	key := []byte(prefix + formatTimestamp(watermark) + suffix)
 	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: value}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true}}
 	service.options.Coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
 		if response.Error == nil {
-			onStored()
+			service.runningTime = written
 		}
 		if response.Error == nil || response.Error.Code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			service.markedThrough[prefix] = max(service.markedThrough[prefix], watermark)
@@ -95,38 +95,53 @@ func (service *Service) expireRows(elapsed time.Duration) {
 			return
 		}
 		previous := response.Get.Row
-		marks := makeSpanAfter(markPrefix, parseTimestamp(previous.GetValue()))
-		serve(&pb.Request{Scan: &pb.ScanRequest{Span: pb.NewSpan(marks), Limit: marksPerDeadline}}, func(response *pb.Response) {
-			if watermark := service.findExpiredWatermark(response.GetScan(), elapsed); watermark != 0 {
-				serve(&pb.Request{Write: makeExpiration(watermark, previous)}, func(*pb.Response) {})
+		scan := &pb.ScanRequest{Span: pb.NewSpan(makeSpanAfter(markPrefix, parseExpiryBounds(previous).complete)), Limit: marksPerDeadline}
+		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
+			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
+				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
+				serve(&pb.Request{Write: makeExpiration(watermark, previous)}, func(*pb.Response) { service.partialExpiry.startPass(elapsed) })
+			} else {
+				service.partialExpiry.startPass(elapsed)
 			}
 		})
 	})
 }
 
-// findExpiredWatermark returns the highest watermark in marks that was reached a retention ago, or zero.
+// countExpiredMarks returns the number of marks through the last one that was reached a retention ago.
 // The wall clock and elapsed, the running time, must agree on that.
-func (service *Service) findExpiredWatermark(marks *pb.ScanPage, elapsed time.Duration) (watermark hlc.Timestamp) {
-	var decoded pb.ScanResponse
-	if decoded.UnmarshalVT(marks.GetEncodedRows()) != nil {
-		return 0
-	}
+func (service *Service) countExpiredMarks(marks []*pb.Row, elapsed time.Duration) (count int) {
 	retention := time.Duration(service.settings.ReceiptRetentionSeconds) * time.Second
 	bound := service.options.Clock.GetPhysicalTime().Add(-retention)
-	for _, mark := range decoded.Rows {
+	for index, mark := range marks {
 		if hlc.Timestamp(mark.Timestamp) <= bound && elapsed-parseRunningTime(mark) >= retention {
-			watermark = parseTimestamp(mark.Key[len(markPrefix):])
+			count = index + 1
 		}
 	}
-	return watermark
+	return count
 }
 
-// makeExpiration returns the write that removes the rows written at or before watermark. previous is
-// the row at expiredKey, if any; the precondition on it keeps that row from decreasing.
-func makeExpiration(watermark hlc.Timestamp, previous *pb.Row) *pb.WriteRequest {
+// expiryBounds are the watermarks through which all rows, and some receipts, were removed.
+type expiryBounds struct{ complete, partial hlc.Timestamp }
+
+// parseExpiryBounds takes the row at expiredKey, or nil.
+func parseExpiryBounds(row *pb.Row) expiryBounds {
+	complete, partial, _ := bytes.Cut(row.GetValue(), []byte("/"))
+	return expiryBounds{parseTimestamp(complete), parseTimestamp(partial)}
+}
+
+// makeWrite returns a write that replaces previous, the row at expiredKey or nil, with bounds. Every removal is part
+// of such a write, so the bounds never decrease, and a delayed removal cannot delete a name that has been used again.
+func (bounds expiryBounds) makeWrite(previous *pb.Row) *pb.WriteRequest {
+	key := []byte(expiredKey)
 	return &pb.WriteRequest{
-		RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.FromPrefix([]byte(rowPrefix)))}, Cutoff: uint64(watermark),
-		Mutations:    []*pb.Mutation{{Key: []byte(expiredKey), Value: []byte(formatTimestamp(watermark))}},
-		Precondition: &pb.Precondition{Key: []byte(expiredKey), IfAbsent: previous == nil, IfTimestamp: previous.GetTimestamp()},
+		Mutations:    []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(bounds.complete) + "/" + formatTimestamp(bounds.partial))}},
+		Precondition: &pb.Precondition{Key: key, IfAbsent: previous == nil, IfTimestamp: previous.GetTimestamp()},
 	}
+}
+
+// makeExpiration returns the write that removes the rows written at or before watermark. previous is the row at expiredKey, or nil.
+func makeExpiration(watermark hlc.Timestamp, previous *pb.Row) *pb.WriteRequest {
+	write := expiryBounds{watermark, parseExpiryBounds(previous).partial}.makeWrite(previous)
+	write.RangeDeletes, write.Cutoff = []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, uint64(watermark)
+	return write
 }

@@ -17,11 +17,14 @@ const (
 	rowPrefix         = "purge/"
 	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans
 	spanPrefix        = rowPrefix + "span/"          // HEX_PREFIX/PURGE_ID/PART: the pb.Span that contains that part's spans
+	earlyPrefix       = rowPrefix + "early/"         // PURGE_ID/PART: a copy of a span row that has a low timestamp
 	namePrefix        = rowPrefix + "name/"          // NAME: the purge ID
 	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
-	partialMarkPrefix = rowPrefix + "erased-except/" // BASE: directorypb.Watermarks with lagging spans, likewise
-	expiredKey        = rowPrefix + "expired"        // The watermark through which rows were removed.
+	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
+	expiredKey        = rowPrefix + "expired"        // expiryBounds
+	// uncheckedThroughKey never expires. It has the highest commit timestamp among the receipts of format version 1, which have no early rows.
+	uncheckedThroughKey = "purge-unchecked-through"
 
 	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.
 	maxPartBytes = 256 << 10
@@ -59,6 +62,11 @@ func getCoveringPrefix(span keyspan.Span) []byte {
 func getPurgeID(key []byte) string {
 	segments := strings.Split(string(key), "/")
 	return segments[len(segments)-2]
+}
+
+func getCommitTimestamp(purgeID string) hlc.Timestamp {
+	commit, _ := shardpb.ParsePurgeID(purgeID)
+	return commit
 }
 
 // makeReceiptRows returns the rows of receipt. Part 0 comes last, so a receipt that has it is complete.

@@ -59,6 +59,7 @@ type Service struct {
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime
+	partialExpiry partialExpiry
 	stats         Stats
 }
 
@@ -66,6 +67,7 @@ type Service struct {
 func New(options Options) *Service {
 	service := &Service{options: options, settings: addDefaults(&pb.PurgeSettings{}), markedThrough: map[string]hlc.Timestamp{}}
 	service.holds.isRunning = map[holdTask]bool{}
+	service.partialExpiry.service = service
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	measureMethod.Handle(options.Endpoint, service.handleMeasure)
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
