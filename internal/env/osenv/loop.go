@@ -65,9 +65,9 @@ func NewLoop() (*Loop, error) {
 }
 
 // SetCycleInterval sets the longest time between the starts of two paced cycles. Zero, the default,
-// never delays a cycle. Only the loop may call it.
-func (loop *Loop) SetCycleInterval(interval time.Duration) {
-	loop.pacer = pacer{batchInterval: cyclesPerBatch * interval}
+// never delays a cycle. nodeNumber selects the instants. Only the loop may call it.
+func (loop *Loop) SetCycleInterval(interval time.Duration, nodeNumber uint32) {
+	loop.pacer = newPacer(interval, nodeNumber)
 }
 
 // CountRequest records that the cycle begins a client's request. Those are the load. Only the loop may call it.

@@ -5,10 +5,10 @@ import "time"
 const (
 	// cyclesPerBatch is the number of longest cycle intervals in one batch interval.
 	cyclesPerBatch = 4
-	// maxCyclesPerBatch gives the shortest cycle interval.
-	maxCyclesPerBatch = 12
-	// pacedUtilization is the share of the time that a paced loop aims to spend in cycles.
-	pacedUtilization = 0.12
+	// Consecutive nodes are positionStep of positionCount parts of an interval apart, also around a ring of five.
+	positionStep, positionCount = 2, 5
+	// A loop halves its cycle interval below lowUtilization, and restores it above highUtilization.
+	lowUtilization, highUtilization = 0.15, 0.22
 
 	// Pacing starts only with a wall-clock second, so that all nodes on a request's path start together.
 	windowsPerSecond = 16
@@ -26,8 +26,11 @@ const (
 // pacer decides when cycles run. A paced loop runs them at wall-clock instants, and env.PhaseBatch only
 // in the first one of each batch interval. That shares each wake-up, packet and log sync among many requests.
 //
-//	| batch  .  .  . | batch  .  .  . |
-//	0        2  4  6 8                16 ms
+//	node 1  B     .     .     .     B     .
+//	node 2     B     .     .     .     B     .
+//	        0     2     4     6     8     10 ms
+//
+// The instants of neighbors alternate, so that a round trip between them takes one interval instead of two.
 //
 // The delay is harmless to independent callers, but throttles those that wait for each response, and no
 // threshold of the load separates the two. So pacing consumes a credit of time, which each request
@@ -35,12 +38,16 @@ const (
 type pacer struct {
 	// batchInterval is zero if the loop is never paced.
 	batchInterval time.Duration
-	meanCycleTime time.Duration
+	// position is the offset of the node's instants, in parts of the cycle interval.
+	position    time.Duration
+	utilization float64
+	isBusy      bool
 
 	// The current window began at the monotonic time windowStartTime.
 	window          int64
 	windowStartTime time.Duration
 	requestCount    int
+	busyTime        time.Duration
 	// hasConcurrency is set if a cycle of the window had more than one request.
 	hasConcurrency bool
 
@@ -48,12 +55,15 @@ type pacer struct {
 	credit, creditPerRequest, lastCycleTime time.Duration
 }
 
+func newPacer(cycleInterval time.Duration, nodeNumber uint32) pacer {
+	return pacer{batchInterval: cyclesPerBatch * cycleInterval, position: time.Duration(nodeNumber) * positionStep % positionCount}
+}
+
 func (pacer *pacer) isPaced() bool { return pacer.credit > 0 }
 
 // recordCycle takes the start of a cycle on both clocks, its duration, and the requests that it began.
 func (pacer *pacer) recordCycle(wallTime, startTime, duration time.Duration, requestCount int) {
-	const cycleTimeWeight = 128
-	pacer.meanCycleTime += (min(duration, pacer.batchInterval/cyclesPerBatch) - pacer.meanCycleTime) / cycleTimeWeight
+	pacer.busyTime += duration
 	if pacer.isPaced() {
 		pacer.credit = min(pacer.credit+time.Duration(requestCount)*pacer.creditPerRequest-(startTime-pacer.lastCycleTime), maxCredit)
 	}
@@ -66,27 +76,33 @@ func (pacer *pacer) recordCycle(wallTime, startTime, duration time.Duration, req
 }
 
 func (pacer *pacer) startWindow(window int64, startTime time.Duration) {
-	rate := float64(pacer.requestCount) / max(startTime-pacer.windowStartTime, rateWindow/2).Seconds()
+	seconds := max(startTime-pacer.windowStartTime, rateWindow/2).Seconds()
+	if pacer.isPaced() {
+		const utilizationWeight = 8
+		pacer.utilization += (min(pacer.busyTime.Seconds()/seconds, 1) - pacer.utilization) / utilizationWeight
+		pacer.isBusy = pacer.utilization > highUtilization || pacer.isBusy && pacer.utilization > lowUtilization
+	}
+	rate := float64(pacer.requestCount) / seconds
 	startsSecond := window/windowsPerSecond != pacer.window/windowsPerSecond
 	if (window+1)%windowsPerMeasurement == 0 {
 		pacer.credit = 0
 	} else if startsSecond && !pacer.isPaced() && pacer.hasConcurrency && rate >= minPacedRate {
 		pacer.credit, pacer.creditPerRequest = 2*pacer.batchInterval, time.Duration(float64(time.Second)/(minRateShare*rate))
 	}
-	pacer.window, pacer.windowStartTime, pacer.requestCount, pacer.hasConcurrency = window, startTime, 0, false
+	pacer.window, pacer.windowStartTime, pacer.requestCount, pacer.busyTime, pacer.hasConcurrency = window, startTime, 0, 0, false
 }
 
-// getCycleInterval returns an integer fraction of the batch interval, rounded up. The loop is paced.
 func (pacer *pacer) getCycleInterval() time.Duration {
-	cycleCount := time.Duration(pacedUtilization * float64(pacer.batchInterval) / float64(pacer.meanCycleTime+1))
-	cycleCount = min(max(cycleCount, cyclesPerBatch), maxCyclesPerBatch)
-	return (pacer.batchInterval + cycleCount - 1) / cycleCount
+	if pacer.isBusy {
+		return pacer.batchInterval / cyclesPerBatch
+	}
+	return pacer.batchInterval / cyclesPerBatch / 2
 }
 
 // getCycleDelay returns the time from a paced cycle's start, at wallTime, to that of the next cycle.
 func (pacer *pacer) getCycleDelay(wallTime time.Duration) time.Duration {
-	offset, interval := max(wallTime%pacer.batchInterval, 0), pacer.getCycleInterval()
-	return min(interval-offset%interval, pacer.batchInterval-offset)
+	interval := pacer.getCycleInterval()
+	return interval - max((wallTime-interval*pacer.position/positionCount)%interval, 0)
 }
 
 // isBatchDue reports whether a batch interval has begun between two cycles of a paced loop.

@@ -77,22 +77,37 @@ func TestOneCallerIsNeverPaced(t *testing.T) {
 	}
 }
 
-func TestCyclesOfAnyIntervalMeetAtEachBatch(t *testing.T) {
-	for cycleTime := time.Duration(0); cycleTime < 2*time.Millisecond; cycleTime += 7 * time.Microsecond {
-		pacer := pacer{batchInterval: testBatchInterval, meanCycleTime: cycleTime}
-		now, cycleCount := 5*testBatchInterval, 0
-		for ; now < 6*testBatchInterval; cycleCount++ {
-			now += pacer.getCycleDelay(now)
+func TestRoundTripBetweenNeighborsTakesOneInterval(t *testing.T) {
+	const sendDelay = 300 * time.Microsecond
+	for node := uint32(1); node <= 5; node++ {
+		own, neighbor := newPacer(2*time.Millisecond, node), newPacer(2*time.Millisecond, node%5+1)
+		findNextCycle := func(pacer pacer, wallTime time.Duration) time.Duration {
+			return wallTime + pacer.getCycleDelay(wallTime)
 		}
-		require.Equal(t, 6*testBatchInterval, now)
-		require.GreaterOrEqual(t, cycleCount, cyclesPerBatch)
-		require.LessOrEqual(t, cycleCount, maxCyclesPerBatch)
+		sendTime := findNextCycle(own, time.Hour)
+		replyTime := findNextCycle(neighbor, sendTime+sendDelay)
+		require.Equal(t, own.getCycleInterval(), findNextCycle(own, replyTime+sendDelay)-sendTime)
 	}
+}
+
+func TestCycleIntervalFollowsUtilization(t *testing.T) {
+	pacer, now := newPacer(2*time.Millisecond, 1), time.Duration(0)
+	findInterval := func(cycleTime time.Duration) time.Duration {
+		for range 5000 {
+			now += time.Millisecond
+			pacer.recordCycle(now, now, cycleTime, 4)
+		}
+		return pacer.getCycleInterval()
+	}
+	require.Equal(t, time.Millisecond, findInterval(180*time.Microsecond))
+	require.Equal(t, 2*time.Millisecond, findInterval(400*time.Microsecond))
+	require.Equal(t, 2*time.Millisecond, findInterval(180*time.Microsecond))
+	require.Equal(t, time.Millisecond, findInterval(50*time.Microsecond))
 }
 
 func TestLoopRunsEveryPhaseAndTimerInBothModes(t *testing.T) {
 	loop := startLoop(t)
-	require.NoError(t, loop.Call(func() { loop.SetCycleInterval(time.Millisecond) }))
+	require.NoError(t, loop.Call(func() { loop.SetCycleInterval(time.Millisecond, 1) }))
 	for _, requestCount := range []int{minPacedRate, 0} {
 		matchCount := 0
 		require.Eventually(t, func() bool {
