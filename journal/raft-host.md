@@ -1,5 +1,7 @@
 # The Raft library and its host
 
+The library was later replaced by [a core of our own](raft-core.md).
+
 ## Problem
 
 A node holds about 375 replicas, most of them nearly idle, and the whole cluster has to run in a

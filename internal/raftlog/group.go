@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
@@ -53,6 +54,12 @@ func (group *Group) Append(entries []raft.Entry, state HardState, lowestTimestam
 	record.PreviousIndex, record.PreviousTerm = previousIndex, group.getTerm(previousIndex)
 	group.writeRecord(&record, entries, lowestTimestamp)
 	group.log.requestWrite()
+}
+
+// PrefetchTail starts to load the memory that the next Append writes. It has no observable effect.
+func (group *Group) PrefetchTail() {
+	prefetch.LoadSlice(group.slots[max(len(group.slots)-1, 0):min(len(group.slots)+1, cap(group.slots))])
+	prefetch.LoadSlice(group.cache[len(group.cache):min(len(group.cache)+1, cap(group.cache))])
 }
 
 // makeStateRecord returns a record that keeps every entry.

@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/prefetch"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/flow"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -153,7 +154,10 @@ func (queue *replicaQueue) addReplica(replica *Replica) (isFirst bool) {
 func (queue *replicaQueue) drainReplicas(visit func(*Replica)) {
 	replicas := queue.replicas
 	queue.replicas = queue.spare
-	for _, replica := range replicas {
+	for index, replica := range replicas {
+		if index+1 < len(replicas) {
+			prefetch.LoadValue(replicas[index+1])
+		}
 		replica.queueMembership &^= queue.membershipBit
 		if !replica.isClosed {
 			visit(replica)

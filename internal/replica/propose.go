@@ -134,6 +134,7 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 
 // closeBatch makes the batched commands an entry in this cycle.
 func (replica *Replica) closeBatch() {
+	replica.prefetchState()
 	if leadership := replica.leadership; leadership != nil {
 		leadership.proposer.isBatchDue = len(leadership.proposer.batched) > 0
 	}

@@ -7,7 +7,10 @@
 // a new Node. journal/raft-core.md has the reasons.
 package raft
 
-import "github.com/wilvane/tidemark/internal/identity"
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/prefetch"
+)
 
 // Role is a node's part in its term.
 type Role uint8
@@ -103,6 +106,12 @@ func (node *Node) GetLastIndex() uint64 { return node.lastIndex }
 
 // GetLastTerm returns the term of the last entry.
 func (node *Node) GetLastTerm() uint64 { return node.lastTerm }
+
+// PrefetchState starts to load the arrays that each step uses. It has no observable effect.
+func (node *Node) PrefetchState() {
+	prefetch.LoadSlice(node.members)
+	prefetch.LoadSlice(node.unsynced[:min(cap(node.unsynced), 2)])
+}
 
 // Step handles a peer's message. It fails only if Host.Append does, which drops the message's entries.
 func (node *Node) Step(message *Message) (err error) {
