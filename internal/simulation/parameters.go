@@ -89,6 +89,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 			ProposalBytes:          drawElement[int64](random, 1<<10, 1<<20, 1<<20),
 			LogBytes:               drawElement[int64](random, 2<<10, 8<<10, 64<<20),
 			SegmentBytes:           drawElement[int64](random, 1<<10, 4<<10),
+			ActiveClientCount:      drawElement(random, 1, 2, 5, 0),
 			CompactionCount:        2,
 			SnapshotBytesPerSecond: drawElement[int64](random, 64<<10, 64<<20),
 			ScrubPeriod:            time.Second,

@@ -19,6 +19,8 @@ type Budgets struct {
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64
 	SegmentBytes int64
+	// ActiveClientCount is the argument of shard.Machine.SetActiveClientLimit.
+	ActiveClientCount int
 	// CompactionCount is how many compactions may run at once.
 	CompactionCount int
 	// SnapshotBytesPerSecond bounds the compressed snapshots that the node sends.

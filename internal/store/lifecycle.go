@@ -23,6 +23,7 @@ const (
 // openReplica reserves the machine's span and opens its replica, which is not yet started.
 func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	store.pageCache.AddMachine(machine)
+	machine.SetActiveClientLimit(store.options.Budgets.ActiveClientCount)
 	opened, err := replica.Open(store.host, machine)
 	if err != nil {
 		return nil, err
