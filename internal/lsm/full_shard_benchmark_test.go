@@ -149,8 +149,8 @@ func BenchmarkFullShard(b *testing.B) {
 	const roundCount, timedReadCount = 13, 5000
 	finalBytes := *benchmarkShardMiB << 20
 	for b.Loop() {
-		disk := &requestCountingFS{FS: osfs.New()}
-		shard := &fullShard{loadedTree: newLoadedTreeOn(b, disk, 4<<20, finalBytes/100), disk: disk, random: rand.New(rand.NewPCG(*benchmarkSeed, 0))}
+		disk, random := &requestCountingFS{FS: osfs.New()}, rand.New(rand.NewPCG(*benchmarkSeed, 0))
+		shard := &fullShard{loadedTree: newLoadedTreeOn(b, disk, 4<<20, finalBytes/100), disk: disk, random: random}
 		totals := map[string]float64{}
 		for round := range int64(roundCount) {
 			for shard.GetStats().TableBytes < finalBytes/32*(20+round) {

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,26 +53,24 @@ func (shard *fixture) eraseThrough(threshold hlc.Timestamp) (keptPositions []int
 
 func TestErasureRewritesOnlyTablesWithGarbage(t *testing.T) {
 	for name, test := range map[string]struct {
-		write          func(shard *fixture)
-		keptPositions  []int
-		erasedValue    string
-		expectedValues []string
+		write                       func(shard *fixture)
+		keptPositions               []int
+		erasedValue, expectedValues string
 	}{
-		"insert": {func(shard *fixture) { shard.putKeys(30, "n") }, []int{0, 1, 2}, "", []string{"a@10", "b@20", "m@10", "n@30", "y@20", "z@10"}},
-		"range delete between rows": {
-			func(shard *fixture) { shard.deleteRange("c", "m", 30) }, []int{0, 1}, "", []string{"a@10", "b@20", "m@10", "y@20", "z@10"},
-		},
-		"range delete": {func(shard *fixture) { shard.deleteRange("b", "n", 15) }, []int{1}, "m@10", []string{"a@10", "b@20", "y@20", "z@10"}},
-		"overwrite":    {func(shard *fixture) { shard.putKeys(30, "y") }, []int{0}, "y@20", []string{"a@10", "b@20", "m@10", "y@30", "z@10"}},
-		"late older version": {
-			func(shard *fixture) { shard.putKeys(15, "y") }, []int{0}, "y@15", []string{"a@10", "b@20", "m@10", "y@20", "z@10"},
+		"insert":       {func(shard *fixture) { shard.putKeys(30, "n") }, []int{0, 1, 2}, "", "a@10 b@20 m@10 n@30 y@20 z@10"},
+		"empty range":  {func(shard *fixture) { shard.deleteRange("c", "m", 30) }, []int{0, 1}, "", "a@10 b@20 m@10 y@20 z@10"},
+		"range delete": {func(shard *fixture) { shard.deleteRange("b", "n", 15) }, []int{1}, "m@10", "a@10 b@20 y@20 z@10"},
+		"overwrite":    {func(shard *fixture) { shard.putKeys(30, "y") }, []int{0}, "y@20", "a@10 b@20 m@10 y@30 z@10"},
+		"late version": {func(shard *fixture) { shard.putKeys(15, "y") }, []int{0}, "y@15", "a@10 b@20 m@10 y@20 z@10"},
+		"overwrite at the same timestamp": {
+			func(shard *fixture) { shard.Put([]byte("y"), []byte("y@tie"), 20, tombstone.RequestID{Sequence: 1}) },
+			[]int{0}, "y@20", "a@10 b@20 m@10 y@tie z@10",
 		},
 		"overwrite above the threshold": {
-			func(shard *fixture) { shard.putKeys(30, "n"); shard.putKeys(41, "m") }, []int{0, 1, 2}, "",
-			[]string{"a@10", "b@20", "m@10", "n@30", "y@20", "z@10"},
+			func(shard *fixture) { shard.putKeys(30, "n"); shard.putKeys(41, "m") }, []int{0, 1, 2}, "", "a@10 b@20 m@10 n@30 y@20 z@10",
 		},
 		"point delete": {
-			func(shard *fixture) { shard.Delete([]byte("m"), 40, tombstone.RequestID{}) }, []int{1}, "m@10", []string{"a@10", "b@20", "y@20", "z@10"},
+			func(shard *fixture) { shard.Delete([]byte("m"), 40, tombstone.RequestID{}) }, []int{1}, "m@10", "a@10 b@20 y@20 z@10",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -82,7 +81,7 @@ func TestErasureRewritesOnlyTablesWithGarbage(t *testing.T) {
 			require.Empty(t, shard.peekView().record.TombstoneBatches)
 			shard.restartEngine()
 			require.Nil(t, shard.PlanCompaction(PlanOptions{EraseThrough: 40}))
-			shard.requireStableValues(40, test.expectedValues...)
+			shard.requireStableValues(40, strings.Fields(test.expectedValues)...)
 		})
 	}
 }

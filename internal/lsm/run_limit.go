@@ -24,7 +24,8 @@ func (current *version) selectExcessRuns(options PlanOptions) []liveTable {
 			count := live.file.GetDiskWaitCount()
 			mergedBytes, waitCount, highestWaitCount = mergedBytes+live.spanBytes, waitCount+count, max(highestWaitCount, count)
 		}
-		if oldest.newerRewrittenBytes >= int64(maxRunCount-1-index)*mergedBytes && (waitCount-highestWaitCount)*mergedBytesPerWait > mergedBytes {
+		isWorthMerging := (waitCount-highestWaitCount)*mergedBytesPerWait > mergedBytes
+		if isWorthMerging && oldest.newerRewrittenBytes >= int64(maxRunCount-1-index)*mergedBytes {
 			return current.tables[index:]
 		}
 	}

@@ -5,8 +5,9 @@ const (
 	maxWindowBytes = 256 << 10
 	// A scan first reads the blocks of a page of 50 messages, and then twice as many each time.
 	minWindowBlockCount, maxWindowBlockCount = 3, 256
-	// From this count on, it also has the disk read the following window.
+	// From this count on, it also has the disk read ahead.
 	readaheadBlockCount = 24
+	maxReadaheadBytes   = 4 * maxWindowBytes
 )
 
 // SetReadMode applies mode to a cursor that was just opened, other than in ModeBulk.
@@ -120,26 +121,30 @@ func (cursor *Cursor) fillDataWindow(parent *blockRange, index int, mode ReadMod
 	case ModeBulk:
 		blockCount = maxWindowBlockCount
 	}
-	window, nextIndex := cursor.selectWindow(parent, index, blockCount)
-	if cursor.mode == ModeBulk && parent.endIndex < 0 { // The span continues under the next index block.
+	window, isLast := cursor.selectWindow(parent, index, blockCount)
+	if cursor.mode == ModeBulk && !isLast {
 		window.length = max(window.length, min(maxWindowBytes, cursor.table.FileBytes-window.offset))
 	}
 	if err := cursor.dataReader.fillWindow(cursor.table, window, mode); err != nil {
 		return err
 	}
 	cursor.windowBlockCount = blockCount
-	if mode == ReadBlocking && blockCount >= readaheadBlockCount && parent.low <= nextIndex && nextIndex < parent.high {
-		window, _ = cursor.selectWindow(parent, nextIndex, 2*blockCount)
-		cursor.table.store.files.startReadahead(cursor.table.Number, window.offset, window.length)
+	if mode == ReadBlocking && blockCount >= readaheadBlockCount && !isLast {
+		start, length := window.getEnd(), min(int64(blockCount)*blockBytes, maxReadaheadBytes)
+		if cursor.mode == ModeReverse {
+			start = max(window.offset-length, 0)
+		}
+		cursor.table.store.files.startReadahead(cursor.table.Number, start, length)
 	}
 	return nil
 }
 
-// selectWindow returns the extent of at most blockCount children from index on, in the cursor's direction, and the child after them.
-func (cursor *Cursor) selectWindow(parent *blockRange, index, blockCount int) (window blockHandle, nextIndex int) {
-	step := 1
+// selectWindow returns the extent of at most blockCount children from index on, in the cursor's direction.
+// isLast is set if the span ends within them.
+func (cursor *Cursor) selectWindow(parent *blockRange, index, blockCount int) (window blockHandle, isLast bool) {
+	step, hasBound := 1, parent.endIndex >= 0
 	if cursor.mode == ModeReverse {
-		step = -1
+		step, hasBound = -1, parent.startIndex >= 0
 	}
 	window = parent.getChildHandle(index)
 	for index += step; blockCount > 1 && parent.low <= index && index < parent.high; index, blockCount = index+step, blockCount-1 {
@@ -150,5 +155,5 @@ func (cursor *Cursor) selectWindow(parent *blockRange, index, blockCount int) (w
 		}
 		window = blockHandle{start, end - start}
 	}
-	return window, index
+	return window, hasBound && (index < parent.low || index >= parent.high)
 }

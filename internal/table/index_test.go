@@ -24,7 +24,8 @@ func TestSeparatorLiesBetweenItsKeys(t *testing.T) {
 			if bytes.Compare(lastKey, nextKey) >= 0 {
 				continue
 			}
-			if actual := shortenSeparator(bytes.Clone(lastKey), nextKey); bytes.Compare(lastKey, actual) > 0 || bytes.Compare(actual, nextKey) >= 0 {
+			actual := shortenSeparator(bytes.Clone(lastKey), nextKey)
+			if bytes.Compare(lastKey, actual) > 0 || bytes.Compare(actual, nextKey) >= 0 {
 				t.Fatalf("separator %x is outside [%x, %x)", actual, lastKey, nextKey)
 			}
 		}
