@@ -349,10 +349,11 @@ func (model *model) checkRecentScan(view *View, span keyspan.Span, readTimestamp
 	var err error
 	writtenAfter := rows[len(rows)/2].Timestamp
 	for unread := &span; unread != nil; require.NoError(model.t, err) {
-		unread, err = view.ScanRecentPage(*unread, writtenAfter, readTimestamp, reverse, func(key, value []byte, timestamp hlc.Timestamp) bool {
-			actual = append(actual, row{string(key), string(value), timestamp})
-			return true
-		})
+		unread, err = view.ScanRecentPage(*unread, writtenAfter, readTimestamp, reverse,
+			func(key, value []byte, timestamp hlc.Timestamp) bool {
+				actual = append(actual, row{string(key), string(value), timestamp})
+				return true
+			})
 	}
 	expected := slices.DeleteFunc(slices.Clone(rows), func(candidate row) bool { return candidate.Timestamp <= writtenAfter })
 	if !slices.Equal(expected, actual) {

@@ -18,7 +18,8 @@ func makeEarlyRows(rows []*pb.Mutation, rowTimestamp hlc.Timestamp) (earlyRows [
 			continue
 		}
 		if purgeID := getPurgeID(row.Key); rowTimestamp < getCommitTimestamp(purgeID) {
-			earlyRows = append(earlyRows, &pb.Mutation{Key: []byte(earlyPrefix + purgeID + "/" + path.Base(string(row.Key))), Value: row.Value})
+			key := earlyPrefix + purgeID + "/" + path.Base(string(row.Key))
+			earlyRows = append(earlyRows, &pb.Mutation{Key: []byte(key), Value: row.Value})
 		}
 	}
 	return earlyRows
@@ -37,7 +38,8 @@ func (service *Service) markUncheckedReceipts(done func(*pb.Error)) {
 		}
 		key := []byte(uncheckedThroughKey)
 		service.options.Coordinator.ServeDirectory(&pb.Request{Write: &pb.WriteRequest{
-			Mutations: []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(commit))}}, Precondition: &pb.Precondition{Key: key, IfAbsent: true},
+			Mutations:    []*pb.Mutation{{Key: key, Value: []byte(formatTimestamp(commit))}},
+			Precondition: &pb.Precondition{Key: key, IfAbsent: true},
 		}}, func(response *pb.Response) {
 			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 				done(nil)

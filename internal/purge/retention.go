@@ -99,7 +99,8 @@ func (service *Service) expireRows(elapsed time.Duration) {
 		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
-				serve(&pb.Request{Write: makeExpiration(watermark, previous)}, func(*pb.Response) { service.partialExpiry.startPass(elapsed) })
+				request := &pb.Request{Write: makeExpiration(watermark, previous)}
+				serve(request, func(*pb.Response) { service.partialExpiry.startPass(elapsed) })
 			} else {
 				service.partialExpiry.startPass(elapsed)
 			}

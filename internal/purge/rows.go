@@ -23,7 +23,8 @@ const (
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
 	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
 	expiredKey        = rowPrefix + "expired"        // expiryBounds
-	// uncheckedThroughKey never expires. It has the highest commit timestamp among the receipts of format version 1, which have no early rows.
+	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
+	// receipts of format version 1, which have no early rows.
 	uncheckedThroughKey = "purge-unchecked-through"
 
 	// maxPartBytes keeps the rows of a receipt with many spans below the limit of a value.

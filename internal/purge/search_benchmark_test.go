@@ -40,7 +40,8 @@ func BenchmarkReceiptQueries(b *testing.B) {
 		purgeIDs = append(purgeIDs, receipt.GetPurgeID())
 		if cluster.requireWrite(cluster.ServeDirectory, write); tree.GetStats().BufferBytes > 64<<20 {
 			require.NoError(b, cluster.directory.BeginCheckpoint().Publish())
-			for compaction := tree.PlanCompaction(lsm.PlanOptions{}); compaction != nil; compaction = tree.PlanCompaction(lsm.PlanOptions{}) {
+			var options lsm.PlanOptions
+			for compaction := tree.PlanCompaction(options); compaction != nil; compaction = tree.PlanCompaction(options) {
 				require.NoError(b, compaction.Run())
 			}
 		}

@@ -49,9 +49,9 @@ func measureApply(b *testing.B, machine *Machine, command *shardpb.Command) time
 }
 
 func makeClientPut(machine *Machine, clientID, sequence uint64, value []byte) *shardpb.Command {
+	id := &pb.RequestId{ClientId: clientID, Sequence: sequence, Timestamp: uint64(machine.GetState().HighestTimestamp)}
 	return &shardpb.Command{Kind: &shardpb.Command_Write{Write: &pb.WriteRequest{
-		Id:                       &pb.RequestId{ClientId: clientID, Sequence: sequence, Timestamp: uint64(machine.GetState().HighestTimestamp)},
-		LowestUnansweredSequence: sequence, Mutations: []*pb.Mutation{{Key: makeRowKey(int(sequence)), Value: value}},
+		Id: id, LowestUnansweredSequence: sequence, Mutations: []*pb.Mutation{{Key: makeRowKey(int(sequence)), Value: value}},
 	}}}
 }
 

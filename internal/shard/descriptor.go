@@ -102,7 +102,10 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 		return nil, fmt.Errorf("split into %d shards: %w", len(specs), err)
 	}
 	machine.state = *parent
-	return openAll(trees[1:], specs[1:], &machine.results.sealed)
+	machine.results.mutex.Lock()
+	sealed := machine.results.sealed.shareSegments()
+	machine.results.mutex.Unlock()
+	return openAll(trees[1:], specs[1:], &sealed)
 }
 
 // clipTo returns the state of the next generation of a shard that holds only span. A pending write

@@ -167,7 +167,8 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 	} else {
 		builder := acquirePageBuilder(getRowLimit(request), readTimestamp)
 		defer pageBuilders.Put(builder)
-		builder.unread, err = view.ScanRecentPage(span, hlc.Timestamp(request.WrittenAfter), readTimestamp, request.Reverse, builder.visitRow)
+		writtenAfter := hlc.Timestamp(request.WrittenAfter)
+		builder.unread, err = view.ScanRecentPage(span, writtenAfter, readTimestamp, request.Reverse, builder.visitRow)
 		response = builder.makeResponse(request, readTimestamp)
 	}
 	if errors.Is(err, lsm.ErrWouldBlock) {

@@ -99,7 +99,8 @@ func importClient(record *shardpb.ClientResults) *clientResults {
 
 func (client *clientResults) exportRecord(clientID uint64) *shardpb.ClientResults {
 	record := &shardpb.ClientResults{
-		ClientId: clientID, LowestUnansweredSequence: client.lowestUnanswered, HighestRequestTimestamp: uint64(client.highestRequestTimestamp),
+		ClientId: clientID, LowestUnansweredSequence: client.lowestUnanswered,
+		HighestRequestTimestamp: uint64(client.highestRequestTimestamp),
 	}
 	for result := range client.results.listResults {
 		record.Results = append(record.Results, &shardpb.WriteResult{

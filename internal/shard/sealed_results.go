@@ -163,11 +163,12 @@ func (sealed *sealedResults) importSegments(segments []*lsm.MetadataSegment) err
 	return nil
 }
 
-// shareSegments returns an independent set with the same records.
+// shareSegments returns an independent set with the same records. It changes sealed.
 func (sealed *sealedResults) shareSegments() (shared sealedResults) {
 	for index, group := range sealed.groups {
 		sealed.groups[index].isShared = true
-		shared.groups = append(shared.groups, segmentGroup{slots: slices.Clone(group.slots), slotIndexes: group.slotIndexes, isShared: true})
+		group.slots, group.isShared = slices.Clone(group.slots), true
+		shared.groups = append(shared.groups, group)
 	}
 	return shared
 }

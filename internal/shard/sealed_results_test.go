@@ -73,7 +73,8 @@ func TestSealingChangesNoAnswer(t *testing.T) {
 		var gcThreshold hlc.Timestamp
 		for now := hlc.Timestamp(10_000); now < 40_000; now++ {
 			actual.activeClientLimit = []int{3, 20, 200}[seed%3]
-			id := tombstone.RequestID{ClientID: random.Uint64(), Sequence: uint64(now), Timestamp: now - hlc.Timestamp(random.IntN(50<<seed))}
+			age := hlc.Timestamp(random.IntN(50 << seed))
+			id := tombstone.RequestID{ClientID: random.Uint64(), Sequence: uint64(now), Timestamp: now - age}
 			if choice := random.IntN(4); choice < 2 && len(ids) > 0 {
 				earlier := ids[len(ids)-1-random.IntN(min(len(ids), 1<<random.IntN(15)))]
 				if id.ClientID = earlier.ClientID; choice == 0 {
@@ -128,7 +129,8 @@ func TestCheckpointsAndSplitsShareSealedResults(t *testing.T) {
 	}
 	for clientID := range uint64(clientCount) {
 		var builder EntryBuilder
-		builder.AddWrite(&pb.WriteRequest{Id: &pb.RequestId{ClientId: clientID + 1, Sequence: 1}, Mutations: []*pb.Mutation{{Key: []byte("a")}}})
+		id := &pb.RequestId{ClientId: clientID + 1, Sequence: 1}
+		builder.AddWrite(&pb.WriteRequest{Id: id, Mutations: []*pb.Mutation{{Key: []byte("a")}}})
 		applyEntry(&builder)
 	}
 	getManifestBytes := func() int { return len(node.files.ReadFile("/data/" + manifest.FileName)) }

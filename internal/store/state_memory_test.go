@@ -30,7 +30,8 @@ func TestTombstonesAreCheckpointedAndReduceTheOtherBudgets(t *testing.T) {
 		stats, budgets := node.store.GetStats(), DivideMemory(memoryBytes)
 		require.InEpsilon(t, 220*tombstoneCount, stats.TombstoneBytes, 0.25)
 		require.Positive(t, stats.ResultBytes)
-		require.Equal(t, budgets.WriteBufferBytes+budgets.BlockCacheBytes/8-stats.TombstoneBytes-stats.ResultBytes, node.store.getBufferBudget())
+		stateBytes := stats.TombstoneBytes + stats.ResultBytes
+		require.Equal(t, budgets.WriteBufferBytes+budgets.BlockCacheBytes/8-stateBytes, node.store.getBufferBudget())
 		require.GreaterOrEqual(t, stats.Engine.CacheBytes, budgets.BlockCacheBytes/8)
 	}
 }
