@@ -15,8 +15,9 @@ repeated often; only a new term must be rare. [Package election](../internal/rep
 - Each phase of a term gets one timeout, computed at each timer from the current latencies.
 - The leader ranks its followers, and sends each its rank with every message.
 
-Two special cases stay from [the earlier measurements](failover-time.md): the worse of two crossing candidates yields, and a
-leader that cannot receive is ignored. Elections without a PreVote, for a cutoff or a recovery, still allow for past stalls.
+Three special cases stay from [the earlier measurements](failover-time.md): the worse of two crossing candidates yields, a voter
+that may not lead comes last, and a leader that cannot receive is ignored. No test of failover needed them, so each got one that does.
+The last saves 76 ms with syncs of 60 ms. Elections without a PreVote, for a cutoff or a recovery, still allow for past stalls.
 
 ## Results
 

@@ -45,6 +45,9 @@ Other work lowered the cost between the rows. The second step is within the nois
 third lowered the share of replication and applies from 27-32% to 23-25%. What remains of them is mostly cache misses: a shard
 has 28 writes per second, so nothing of it stays cached. System calls are a third of the profile.
 
+With the new loop and read path, that point costs 109, 111 and 120 µs against 199, 272† and 219 for release 0.1.0: twice less, where
+the goal was 2.7 times.
+
 ## Not built
 
 - **One frame and one cumulative acknowledgement per peer.** Messages already share a send, and a prototype measured 0.96 times the CPU
