@@ -14,8 +14,8 @@ import (
 
 // Inspection is a replica's state between two callbacks of the loop.
 type Inspection struct {
-	// Electorate has the voters that decide the replica's elections and commits.
-	Electorate *pb.ShardDescriptor
+	// VoterConfiguration has the voters that decide the replica's elections and commits.
+	VoterConfiguration *pb.ShardDescriptor
 	// Checkpoint is durable without the log.
 	Applied, Checkpoint *shard.State
 	// SyncedIndex is the last entry that the checkpoint or a completed log sync covers.
@@ -30,7 +30,7 @@ type Inspection struct {
 // Inspect returns the replica's state, also after Close. It does not allocate.
 func (replica *Replica) Inspect() Inspection {
 	return Inspection{
-		Electorate: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
+		VoterConfiguration: replica.getVoterConfiguration(), Applied: replica.state, Checkpoint: replica.checkpoint.published,
 		Term: replica.raft.GetTerm(), CommitIndex: replica.raft.GetCommitIndex(), Vote: replica.raft.GetHardState().Vote,
 		SyncedIndex: replica.group.GetSyncedIndex(), LastIndex: replica.raft.GetLastIndex(),
 		LastTerm:           replica.GetLogTerm(replica.raft.GetLastIndex()),

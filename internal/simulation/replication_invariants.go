@@ -141,11 +141,11 @@ func (cluster *cluster) inspectCopy(observed *machine, local *durableCopy) {
 		local.unsynced = append(local.unsynced, unsyncedAppend{local.replica.GetLogGroup().GetLastSequence(), last})
 	}
 	local.heldIndex = max(local.heldIndex, min(state.CommitIndex, state.SyncedIndex))
-	if state.Electorate != previous.Electorate {
+	if state.VoterConfiguration != previous.VoterConfiguration {
 		cluster.checkVoterSets(local)
 	}
 	if state.CommitIndex > previous.CommitIndex {
-		cluster.checkCommitQuorum(local, previous.Electorate)
+		cluster.checkCommitQuorum(local, previous.VoterConfiguration)
 		cluster.checkCommittedTerms(local, previous.CommitIndex+1)
 	}
 	if state.Applied != previous.Applied {
@@ -189,7 +189,7 @@ func (cluster *cluster) checkLeader(local *durableCopy) {
 
 // checkCommitQuorum checks, when an index is first committed, that a majority has synced it. The
 // step may also have changed the electorate.
-func (cluster *cluster) checkCommitQuorum(local *durableCopy, previousElectorate *pb.ShardDescriptor) {
+func (cluster *cluster) checkCommitQuorum(local *durableCopy, previousVoterConfiguration *pb.ShardDescriptor) {
 	shard, index := local.shard, local.state.CommitIndex
 	if index < uint64(len(shard.committedTerms)) {
 		return
@@ -202,9 +202,9 @@ func (cluster *cluster) checkCommitQuorum(local *durableCopy, previousElectorate
 		}) || shard.removedPositions[id].isAtOrAbove(committed)
 	}
 	cluster.counts["checked: commit quorums"]++
-	if !local.state.Electorate.HasQuorum(hasSynced) && !previousElectorate.HasQuorum(hasSynced) {
+	if !local.state.VoterConfiguration.HasQuorum(hasSynced) && !previousVoterConfiguration.HasQuorum(hasSynced) {
 		cluster.reportFailure("early commit: node %d committed entry %d of shard %d in term %d, but no majority of %s has synced it",
-			local.node, index, shard.id, committed.term, describeMembers(local.state.Electorate))
+			local.node, index, shard.id, committed.term, describeMembers(local.state.VoterConfiguration))
 	}
 }
 
@@ -252,7 +252,7 @@ func listVoterSets(descriptor *pb.ShardDescriptor) (incoming, outgoing []uint64)
 }
 
 func (cluster *cluster) checkVoterSets(local *durableCopy) {
-	expectedIncoming, expectedOutgoing := listVoterSets(local.state.Electorate)
+	expectedIncoming, expectedOutgoing := listVoterSets(local.state.VoterConfiguration)
 	incoming, outgoing := local.replica.ListVoterSets()
 	if len(outgoing) == 0 {
 		outgoing = incoming

@@ -120,9 +120,9 @@ func (store *Store) flushLargestBuffers(excessBytes int64) {
 	}
 }
 
-// takeCheckpointTurn spreads the checkpoints that release one segment over time. Nearly every replica
+// reserveCheckpointSlot spreads the checkpoints that release one segment over time. Nearly every replica
 // pins it, and the nodes of a cluster reach its age limit together.
-func (store *Store) takeCheckpointTurn(now time.Duration) bool {
+func (store *Store) reserveCheckpointSlot(now time.Duration) bool {
 	const maxSpreadTime, minTurnCount = 30 * time.Second, 300
 	if now < store.maintenance.nextCheckpointTime {
 		return false
@@ -171,7 +171,7 @@ func (store *Store) truncateLog() {
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
 			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
-				if !pinning.IsCheckpointing() && (isUrgent || store.takeCheckpointTurn(now)) {
+				if !pinning.IsCheckpointing() && (isUrgent || store.reserveCheckpointSlot(now)) {
 					pinning.RequestCheckpoint()
 				}
 			} else if mayRewrite && checkpointIndex == commitIndex {
