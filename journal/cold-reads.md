@@ -36,3 +36,42 @@ over to other disks.
 
 The kernel reads ahead only forwards, so a cold scan of 200,000 rows took 52 to 67 ms forwards and 576 to 722 ms in reverse
 (`BenchmarkColdScan`, three alternating runs). A reverse cursor now requests 3, 6 and up to 64 blocks at a time: 114 to 137 ms.
+
+## One system call per table
+
+Advising and then reading each block took up to four calls per table, also when the kernel had the pages; `fadvise` was 9% of the `aged` point's CPU time.
+A scan now tries to read its first three blocks with `RWF_NOWAIT`, which starts the disk on a miss. The kernel's own readahead is off.
+The first version read ahead only within an index block, and made long forward scans up to 2.4 times slower. Reading ahead by bytes gave, in
+three alternating pairs on a busy machine, 136 to 213 ms forwards (before: 174 to 231) and 148 to 196 ms in reverse (317 to 387).
+
+## A limit on runs
+
+`BenchmarkFullShard`, with the [packed index](table-index.md). The limit applies only if the merge rewrites at most 128 KiB per disk request that
+it would have saved, so followers and trees in memory keep the first row's write amplification.
+
+| Limit | Rows written per cold page | Tables | Requests per page | Requests per get | Write amplification |
+|---|---|---|---|---|---|
+| None | 100 | 6.8 | 6.6 | 1.27 | 5.2 |
+| **4** | 20 | 4.2 | 3.6 to 3.7 | 1.05 | 7.3 |
+| 4 | 100 | 4.2 to 5.0 | 3.9 to 4.5 | 1.05 to 1.06 | 6.7 |
+| 3 | 100 | 3.5 | 3.3 | 1.04 | 7.8 |
+
+Ranges are over two seeds. The `aged` point writes about 4 rows per uncached page. Four is the highest limit that stays below four requests there.
+
+## The aged point
+
+`measure aged --node-memory-mib 128 -- --rate 25000` with `GOMEMLIMIT=1GiB`, one run each. The machine had three to four runnable threads per core,
+so only ratios carry over. The totals include the release's changes to Raft and the event loop.
+
+| | Rows/s per core | Scan, µs per read | Of that, opening the merge | Disk KB per read, with compactions |
+|---|---|---|---|---|
+| `0cfa184` | 2,900 | 276 | 254 | 28 |
+| These changes | 5,500 | 124 | 101 | 8 |
+| A refused scan ends before it opens the buffers; filters compete with blocks | 5,700 | 115 | 92 | 10 |
+
+Half of the reads hit the page cache. Each other one decodes about five blocks (50 µs), and spends 80 µs in read calls.
+With one read per two rows, those two alone take 32 µs per row: a bound of 31,000 rows/s per core on that machine, before replication and the network, which
+took most of the other 145 µs. The next steps are fewer blocks per page, by a filter for spans, and submitting a batch's disk requests together.
+
+Without `GOMEMLIMIT`, 128 MiB collapsed to about 1,000 rows/s, before and after these changes. Once a node falls behind, its queued responses take
+the live heap past the limit, and garbage collection takes half of the CPU time.

@@ -30,3 +30,14 @@ Samples show only range-deleted rows. Table footers now count point deletes, whi
 
 Five nodes on 400 MiB each were filled, purged and restarted with `--history 5s`. Puts had still been refused after 90 s and two
 restarts. They were now accepted within 2 s of the first (one run).
+
+## Cost under the messaging load
+
+Two simultaneous clusters ran `measure peak --node-memory-mib 512 -- --rate 25000 --reads-per-write 0.2`. These are sums over five nodes for 116 s.
+
+| | Checkpoints | Write amplification | CPU seconds | Tables at the end, MB |
+|---|---|---|---|---|
+| Without early reclamation | 215 | 2.9 | 270 | 1,883 |
+| With it | 329 | 3.6 | 275 | 1,864 |
+
+The extra output is 1.6 MB/s per node, within the budget. It frees almost nothing here, because a deadline of two minutes soon rewrites the same tables.
