@@ -51,7 +51,7 @@ erasure, by reading or by the auditor. It found three other defects.
 | The Go client appended a response batch's unknown fields to those of all earlier batches | A test with a field of a later release | Reset for each message |
 
 It missed several defects that cost availability, among them the reuse of a table that was already unlinked. Millions of
-[simulation seeds](../docs/simulation.md#results) found those.
+[simulation seeds](simulation.md) found those.
 
 These suspicions were wrong:
 

@@ -10,8 +10,8 @@ the simulation never ran it.
 ## Decision
 
 A request sends the write only under the ID derived from its own. To take over a claim, it logs `Cancel` for the claim's ID on
-the home shard, which aborts that ID or finds its commit. The alternative, to keep helping under the claim's ID and copy the
-outcome to each helper's, needs a second write that a crash can separate from the first. Concurrent runs can cancel each other,
+the home shard, which aborts that ID or finds its commit. The alternative, to let every run write under the claim's ID and copy the
+outcome to its own ID, needs a second write that a crash can separate from the first. Concurrent runs can cancel each other,
 but the owner's write has a shorter path than the next `Cancel`: 16 simultaneous runs all succeed within the 10 attempts.
 
 Limits and the cutoff are checked before the claim. A released name keeps an empty row, because a deleted row would let a

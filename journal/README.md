@@ -1,0 +1,117 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. Entries describe the code
+at the time of the decision, and a later entry can replace an earlier one. The [manual](../README.md#manual) describes the current product.
+
+## Range deletes and cutoffs
+
+- [Two timestamps per tombstone](two-timestamps-per-tombstone.md)
+- [An index of tombstones instead of fragments](tombstone-index.md)
+- [The default cutoff comes from a majority](cutoff-from-a-majority.md)
+- [Fixing a default cutoff](cutoff-fence.md)
+- [Bounding callers' timestamps](future-timestamps.md)
+- [When a cross-shard commit becomes visible](commit-visibility.md)
+
+## Purges and erasure
+
+- [Receipts, names and limits without the directory on the data path](purge-receipts.md)
+- [Named purges and request identity](named-purges.md)
+- [The size of a purge](purge-size-estimates.md)
+- [Late copies of a value and the erasure report](late-copies-and-erasure.md)
+- [Holds and per-span watermarks](holds-and-span-watermarks.md)
+- [Searching and expiring many receipts](receipt-search.md)
+- [Deduplication results and tombstones in memory](sealed-results.md)
+- [Erasure that rewrites only garbage](selective-erasure.md)
+
+## Replication and elections
+
+- [The Raft library and its host](raft-host.md)
+- [A Raft core of our own](raft-core.md)
+- [Two prompt followers, and followers that apply in batches](prompt-followers.md)
+- [A follower that is slower than the load](lagging-followers.md)
+- [A returning node stalled the cluster](catch-up-bursts.md)
+- [One election schedule](elections.md)
+- [The wait after a leader fails](failover-time.md)
+- [One failure detector per pair of nodes](failure-detector.md)
+- [Degraded nodes](degraded-nodes.md)
+- [Relays around a failed link](relays.md)
+
+## Restarts, old disks and splits
+
+- [One protocol for restarts and old disks](rejoin.md)
+- [A replica that knows that it lost data](known-data-loss.md)
+- [A data directory that has run on another machine](moved-directories.md)
+- [A removed replica is never created again](removed-replicas.md)
+- [A replica must not skip a split that it has logged](skipped-splits.md)
+- [A span leaves its parent only once a quorum holds the child](pending-splits.md)
+- [Refuse at the component that would do the damage](failed-applies-and-delayed-moves.md)
+- [Formation with emptied or crashed founders](formation.md)
+
+## Reads
+
+- [Who serves a latest read](latest-reads.md)
+- [Confirming leadership per node, and reading on the loop](per-node-confirmation.md)
+- [Reads that wait for prepared writes](reads-and-prepared-writes.md)
+- [Reads behind deletes](reads-behind-deletes.md)
+- [A cache of repeated scans](page-cache.md)
+- [Cold reads and fan-in](cold-reads.md)
+
+## Storage
+
+- [The shared log](shared-log.md)
+- [Asynchronous direct writes of the log](direct-log-writes.md)
+- [Compressing log entries](entry-compression.md)
+- [A write buffer that is indexed on demand](write-buffer.md)
+- [One tree per shard, or one Pebble database per node](per-shard-trees.md)
+- [A table format instead of Pebble's sstable](table-format.md)
+- [Compaction on every replica, or shipping the leader's tables](table-shipping.md)
+- [Table writes and log syncs on one disk](table-writes-and-log-syncs.md)
+- [Old files and blocks that pass for current ones](file-identity.md)
+- [Reading tables that nothing else reads](scrubbing.md)
+- [Freeing the space of deleted rows](space-reclamation.md)
+- [Slow and full disks](slow-and-full-disks.md)
+- [An index that fits in memory](table-index.md)
+- [Keeping hot blocks through background work](cache-retention.md)
+
+## The server process
+
+- [The server process: one port, formation, status](server-process.md)
+- [Wake-ups, pacing and processors](event-loop.md)
+- [Packets per node, and an interval that follows the load](packets.md)
+- [Keeping a node within its memory](memory-limit.md)
+- [Starved nodes](starved-nodes.md)
+- [Latency after an overload](overload-recovery.md)
+- [Revocation](revocation.md)
+
+## Clients
+
+- [The client's batching, failover and memory](client.md)
+- [From the socket to the engine](client-stream.md)
+- [Route probes](route-probes.md)
+- [The Python client](python-client.md)
+
+## Placement and large clusters
+
+- [The directory's change feed](change-feed.md)
+- [Copysets, and how shards reach them](copyset-placement.md)
+- [Splits and leadership transfers](leader-balancing.md)
+- [Why 900 machines never settled](fleet-convergence.md)
+
+## Tests and reviews
+
+- [The checker](checker.md)
+- [What the simulation found](simulation.md)
+- [Simulation invariants and profiles](simulation-invariants.md)
+- [Injected bugs](injected-bugs.md)
+- [Real-process scenarios](chaos-scenarios.md)
+- [An auditor that shares nothing with the system](audit.md)
+- [Review of deletion semantics](deletion-review.md)
+- [Review of the durability and identity fixes](durability-review.md)
+- [Test results of release 0.1.0](results-of-0.1.0.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [Operating points, and PostgreSQL as the peer](operating-points.md)
+- [Choosing the loads for the comparison with etcd](etcd-comparison.md)
+- [What real machines revealed](real-machines.md)
