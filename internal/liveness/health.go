@@ -74,8 +74,9 @@ func (monitor *Monitor) IsStable(node identity.NodeID) bool {
 	return monitor.CanLead(node) && (state == nil || monitor.getUptime()-state.upTime >= min(Probation, state.upTime))
 }
 
-// IsDelayed reports whether the round trip to node has just exceeded the timeout. Its followers then replace it, because
-// its own transfers would wait in the same queue. It holds for one Timeout per Probation, in case they cannot.
+// IsDelayed reports whether the round trip to node has just exceeded the timeout, or node has just confirmed that
+// it is slow. Its followers then replace it, because its own transfers would wait in the same queue. In case they cannot,
+// it holds for at most three times Timeout per Probation.
 func (monitor *Monitor) IsDelayed(node identity.NodeID) bool {
 	state := monitor.peers[node]
 	return state != nil && state.delayedTime != 0 && monitor.getUptime()-state.delayedTime < Timeout
@@ -84,8 +85,17 @@ func (monitor *Monitor) IsDelayed(node identity.NodeID) bool {
 func (monitor *Monitor) publishDelays() {
 	for _, state := range monitor.sortedPeers {
 		roundTrip, now := state.roundTrip.current-state.report.stall-monitor.health.report.stall, monitor.getUptime()
-		if state.isLive && roundTrip > max(monitor.stats.Timeout, toleranceFactor*monitor.health.medianRoundTrip) &&
-			(state.delayedTime == 0 || now-state.delayedTime > Probation) {
+		limit, interval := monitor.stats.Timeout, Probation
+		if state.restrictions&RestrictionSlowNetwork != 0 {
+			if state.slowTime == 0 || now-state.slowTime > Probation {
+				state.slowTime = now
+			}
+			if now-state.slowTime < Timeout { // The other followers hear of it within that time.
+				limit, interval = latencyMargin, 0
+			}
+		}
+		if state.isLive && roundTrip > max(limit, toleranceFactor*monitor.health.medianRoundTrip) &&
+			(state.delayedTime == 0 || now-state.delayedTime > interval) {
 			state.delayedTime, state.upTime = now, now
 			monitor.publishEvent(state.node, EventDelayed)
 		}

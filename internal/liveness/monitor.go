@@ -90,8 +90,8 @@ type peer struct {
 	// roundTrip includes the wait for both loops. roundTripSample is the longest one since the last tick.
 	roundTrip       estimator
 	roundTripSample time.Duration
-	// delayedTime is this node's uptime at the last EventDelayed, or zero.
-	delayedTime time.Duration
+	// delayedTime is this node's uptime at the last EventDelayed, and slowTime when it last acted on RestrictionSlowNetwork.
+	delayedTime, slowTime time.Duration
 	// upTime is this node's uptime when the peer last came up, restarted or became degraded, or zero.
 	upTime time.Duration
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.

@@ -22,3 +22,14 @@ func TestLeaderWhoseOnlyQuorumNeedsADegradedFollowerHandsOver(t *testing.T) {
 		voters[1].setSyncDuration(0)
 	})
 }
+
+func TestShardServesWithADelayedLeaderAndTwoDeadFollowers(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		voters := scenario.listVoters()
+		voters[1].kill(forever)
+		voters[2].kill(forever)
+		listDegradations()[0].start(voters[0])
+		scenario.putKey(1, 120)
+		require.Zero(scenario.t, voters[0].countDataLeaderships())
+	})
+}
