@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	_ "embed"
 	"encoding/json"
 	"errors"
@@ -28,46 +29,57 @@ var (
 	failurePattern = regexp.MustCompile(`(?m)^(FAILED seed .{0,110}|--- FAIL: \S+|panic: .{0,80})`)
 )
 
+// edit replaces the one occurrence of original in sourcePath, which is relative to internal/.
+type edit struct{ sourcePath, original, replacement string }
+
 type mutant struct {
-	// sourcePath is relative to internal/. expectedKiller is empty, PACKAGE.TEST or a profile of the simulation.
-	name, sourcePath, expectedKiller string
-	// edits alternates between an original text, which must occur once, and its replacement.
-	edits []string
+	// expectedKiller is empty, PACKAGE.TEST or a profile of the simulation.
+	name, expectedKiller string
+	edits                []edit
 }
 
 func parseMutants(text string) (mutants []*mutant) {
 	unescaper := strings.NewReplacer(`\n`, "\n", `\t`, "\t")
+	var sourcePath, original string
 	for line := range strings.SplitSeq(text, "\n") {
 		switch marker, rest, _ := strings.Cut(line, " "); marker {
 		case "", "#":
-		case "-", "+":
+		case "@":
+			sourcePath = rest
+		case "-":
+			original = unescaper.Replace(rest)
+		case "+":
 			last := mutants[len(mutants)-1]
-			last.edits = append(last.edits, unescaper.Replace(rest))
+			last.edits = append(last.edits, edit{sourcePath, original, unescaper.Replace(rest)})
 		default:
-			sourcePath, expectedKiller, _ := strings.Cut(rest, " ")
-			mutants = append(mutants, &mutant{name: marker, sourcePath: sourcePath, expectedKiller: expectedKiller})
+			added := &mutant{name: marker}
+			sourcePath, added.expectedKiller, _ = strings.Cut(rest, " ")
+			mutants = append(mutants, added)
 		}
 	}
 	return mutants
 }
 
-// writeOverlay writes the mutated source and its overlay.json to outputDirectory.
+// writeOverlay writes the mutated sources and their overlay.json to outputDirectory.
 func (mutant *mutant) writeOverlay(outputDirectory string) error {
-	originalPath, err := filepath.Abs(filepath.Join("internal", mutant.sourcePath))
-	contents, readErr := os.ReadFile(originalPath)
-	if err = errors.Join(err, readErr); err != nil {
-		return err
-	}
-	source, mutatedPath := string(contents), filepath.Join(outputDirectory, "mutated.go")
-	for edits := mutant.edits; len(edits) > 0; edits = edits[2:] {
-		if count := strings.Count(source, edits[0]); count != 1 {
-			return fmt.Errorf("%s contains %q %d times, expected once", mutant.sourcePath, edits[0], count)
+	mutatedPaths := map[string]string{}
+	for index, edit := range mutant.edits {
+		originalPath := filepath.Join("internal", edit.sourcePath)
+		contents, err := os.ReadFile(cmp.Or(mutatedPaths[originalPath], originalPath))
+		if err != nil {
+			return err
 		}
-		source = strings.Replace(source, edits[0], edits[1], 1)
+		if count := strings.Count(string(contents), edit.original); count != 1 {
+			return fmt.Errorf("%s contains %q %d times, expected once", originalPath, edit.original, count)
+		}
+		mutatedPaths[originalPath] = filepath.Join(outputDirectory, fmt.Sprintf("%d.go", index))
+		mutated := strings.Replace(string(contents), edit.original, edit.replacement, 1)
+		if err := os.WriteFile(mutatedPaths[originalPath], []byte(mutated), 0o600); err != nil {
+			return err
+		}
 	}
-	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{originalPath: mutatedPath}}) // It cannot fail.
-	return errors.Join(os.WriteFile(mutatedPath, []byte(source), 0o600),
-		os.WriteFile(filepath.Join(outputDirectory, "overlay.json"), overlay, 0o600))
+	overlay, _ := json.Marshal(map[string]any{"Replace": mutatedPaths}) // It cannot fail.
+	return os.WriteFile(filepath.Join(outputDirectory, "overlay.json"), overlay, 0o600)
 }
 
 // listStages returns the arguments of each `go test`, fastest first.
@@ -78,7 +90,7 @@ func (mutant *mutant) listStages() (stages []string) {
 	} else if mutant.expectedKiller != "" {
 		return []string{seeds + *maxFailures + " -timeout 0 -seeds 32000 -seeds-of " + mutant.expectedKiller}
 	}
-	return append(stages, "./internal/"+path.Dir(mutant.sourcePath), seeds+"1",
+	return append(stages, "./internal/"+path.Dir(mutant.edits[0].sourcePath), seeds+"1",
 		"./internal/store ./internal/coordinator", "./internal/simulation -skip TestSeed")
 }
 
@@ -97,7 +109,7 @@ func (mutant *mutant) findFailures() ([]string, error) {
 		arguments := []string{"test", "-vet=off", "-failfast", "-overlay", filepath.Join(outputDirectory, "overlay.json")}
 		output, err := exec.Command("go", append(arguments, strings.Fields(stage)...)...).CombinedOutput()
 		if failures := failurePattern.FindAllString(string(output), -1); failures != nil {
-			return failures, checkOriginal(failures)
+			return failures, checkOriginal(stage, failures)
 		} else if err != nil {
 			return nil, fmt.Errorf("go test %s: %w\n%s", stage, err, output)
 		}
@@ -105,14 +117,20 @@ func (mutant *mutant) findFailures() ([]string, error) {
 	return nil, nil
 }
 
-// checkOriginal returns an error if a seed among failures also fails without the mutant.
-func checkOriginal(failures []string) error {
+// checkOriginal returns an error if one of failures, which are from stage, also occurs without the mutant.
+func checkOriginal(stage string, failures []string) error {
 	for _, failure := range failures {
-		if words := strings.Fields(failure); words[0] == "FAILED" {
-			output, err := exec.Command("go", "test", "./internal/simulation", "-run=TestSeeds", "-seeds=1", "-seed", words[2]).CombinedOutput()
-			if err != nil {
-				return fmt.Errorf("the original fails seed %s too: %w\n%s", words[2], err, output)
-			}
+		selection := ""
+		switch words := strings.Fields(failure); {
+		case words[0] == "FAILED":
+			selection = " -seeds 1 -seed " + words[2]
+		case failure == "--- FAIL: TestSeeds" && len(failures) > 1:
+			continue
+		case words[0] == "---":
+			selection = " -run ^" + words[2] + "$"
+		}
+		if output, err := exec.Command("go", strings.Fields("test -vet=off "+stage+selection)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("the original fails too: %w\n%.300s", err, output)
 		}
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // maxDamagedCount is the fault model's limit on disks that are lost, corrupted or rolled back.
@@ -87,6 +88,26 @@ func injectOldDisk(target *machine, duration time.Duration) {
 			cluster.injectFaultSoon(cluster.drawTarget(), 0.5)
 		}
 	})
+}
+
+// repeatRecovery cuts the power of all machines. Up to two that lead soon afterwards return to their disks
+// from before the recovery, and receive its messages again.
+func (cluster *cluster) repeatRecovery() {
+	duration := drawDuration(cluster.random, 20*time.Millisecond, 400*time.Millisecond)
+	for _, target := range cluster.listRunning() {
+		backup, replayMessages := target.copyDisk(), recordMessages(target, duration)
+		target.powerOff(time.Millisecond)
+		cluster.scheduleDamage(duration, func() {
+			if target.node == nil || len(cluster.damaged) == maxDamagedCount ||
+				!slices.ContainsFunc(target.node.Store.AppendReplicas(nil), (*replica.Replica).IsLeader) {
+				return
+			}
+			cluster.printEvent("node %d returns to its disk from before the recovery", target.id)
+			target.powerOff(time.Millisecond)
+			replayMessages(time.Millisecond)
+			target.disk, target.isRolledBack, cluster.damaged[target.id] = backup, true, true
+		})
+	}
 }
 
 // injectMovedDisk continues the node from a copy of its disk on a machine without a witness. After

@@ -165,3 +165,13 @@ func TestWinnerOfAnElectionLearnsTheFloorFromItsVoters(t *testing.T) {
 		scenario.requireNextPutAbove(cutoff)
 	})
 }
+
+func TestSilentLeaderDoesNotLowerACutoffBelowAWriteOfAnotherShard(t *testing.T) {
+	runScenario(t, addShardAndMachine, func(scenario *scenario) {
+		leader := scenario.separateLeaders()
+		defer scenario.freezeLeader(leader)()
+		scenario.putKey(1, 1)
+		commit := scenario.history.highestTimestamp
+		require.GreaterOrEqual(scenario.t, scenario.requireCutoff(scenario.machines[5]), commit)
+	})
+}

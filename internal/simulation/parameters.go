@@ -57,8 +57,8 @@ type parameters struct {
 	loggedChangeFaultProbability float64
 	// silencesNewShards drops the messages of every shard that a split creates, until the faults end.
 	silencesNewShards bool
-	// hasVoterWithoutEntries selects withholdEntries.
-	hasVoterWithoutEntries bool
+	// These select withholdEntries and repeatRecovery.
+	hasVoterWithoutEntries, repeatsRecovery bool
 	// clockRate and timerSalt choose the timeouts; see scaleTimeouts. Zero keeps those of production.
 	clockRate int
 	timerSalt uint64
@@ -125,7 +125,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 	if options.Faults != nil {
 		drawn.faults = options.Faults
 	}
-	if !drawn.damagesFinalDisks && !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
+	if !drawn.damagesFinalDisks && !drawn.repeatsRecovery && !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
 		drawn.recoveryTimeout = drawElement(random, 0, 0, 100*time.Millisecond)
 	}
 	return drawn

@@ -21,6 +21,9 @@ func (cluster *cluster) runFaultPhase() {
 	}
 	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.checkAppend))
 	cluster.scheduleEnd(cluster.loadDuration, cluster.world.AddInterceptor(cluster.recordVote))
+	if cluster.repeatsRecovery {
+		cluster.world.Schedule(cluster.loadDuration/4, cluster.repeatRecovery)
+	}
 	if cluster.damagesFinalDisks {
 		cluster.prepareFinalDamage()
 	}

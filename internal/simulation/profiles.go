@@ -23,6 +23,7 @@ var profiles = []profile{
 	{"lost-leaders", 2, configureLostLeaders},
 	{"late-restores", 1, configureLateRestores},
 	{"rollbacks", 8, configureRollbacks},
+	{"repeated-recovery", 1, configureRepeatedRecovery},
 	{"elections", 10, configureElections},
 	{"splits", 7, configureSplits},
 	{"lagging-splits", 5, configureLaggingSplits},
@@ -31,6 +32,7 @@ var profiles = []profile{
 	{"io-errors", 6, configureIOErrors},
 	{"clocks", 5, configureClocks},
 	{"commits", 4, configureCommits},
+	{"shards-ahead", 2, configureShardsAhead},
 	{"expiry", 3, configureExpiry},
 	{"founders", 3, configureFounders},
 	{"large", 1, configureLargeValues},
@@ -127,6 +129,13 @@ func configureRollbacks(drawn *parameters, random *rand.Rand) {
 	drawn.electionFaultProbability = drawElement(random, 0.02, 0.1)
 }
 
+// configureRepeatedRecovery makes the winners of recovery elections forget them, and receive their messages again.
+func configureRepeatedRecovery(drawn *parameters, random *rand.Rand) {
+	drawn.drawIntervals(random, time.Second, 2*time.Second)
+	drawn.faults = drawSubset(random, []Fault{FaultLossyNetwork, FaultDelayedMessages, FaultDroppedMessages})
+	drawn.warmUpDuration, drawn.actions, drawn.repeatsRecovery = 300*time.Millisecond, nil, true
+}
+
 // configureElections changes leaders often, under reads and with uncommitted entries.
 func configureElections(drawn *parameters, random *rand.Rand) {
 	configureDenseFaults(drawn, random)
@@ -197,6 +206,14 @@ func configureCommits(drawn *parameters, random *rand.Rand) {
 	configureDenseFaults(drawn, random)
 	drawn.addFaults(FaultDelayedMessages, FaultLossyNetwork)
 	drawn.shardCount, drawn.hasWideWrites = 2+random.IntN(3), true
+}
+
+// configureShardsAhead keeps timestamps ahead of all clocks, so that only the protocols order the writes of different shards.
+func configureShardsAhead(drawn *parameters, random *rand.Rand) {
+	drawn.loadDuration, drawn.callInterval, drawn.faultInterval = 3*time.Second, 30*time.Millisecond, time.Second
+	drawn.faults = append(drawSubset(random, []Fault{FaultPause, FaultKill, FaultIsolation}), FaultDelayedMessages)
+	drawn.shardCount, drawn.shardLead, drawn.hasWideWrites = 2+random.IntN(2), 10*time.Second, true
+	drawn.warmUpDuration = 300 * time.Millisecond
 }
 
 // configureExpiry makes shards evict the results of clients that still retry.

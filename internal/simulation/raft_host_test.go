@@ -112,10 +112,28 @@ func TestUnverifiedReplicaIgnoresADelayedTransfer(t *testing.T) {
 		leader.process.Post(func() { require.Nil(scenario.t, leader.node.Store.TransferLeader(firstShard, target.id)) })
 		scenario.requireCondition(func() bool { return request != nil })
 		target.powerOff(time.Millisecond)
-		scenario.runFor(300 * time.Millisecond)
+		scenario.filterFirstShard(func(message *replica.Message, _ []byte) bool { // The target is admitted, but gets no entries.
+			return message.Kind != replica.KindRaft || message.To.GetNode() != target.id
+		})
+		scenario.runFor(3 * time.Second)
 		scenario.filterFirstShard(func(message *replica.Message, _ []byte) bool { return message.Raft.Type == raft.TimeoutNow })
 		leader.process.Post(func() { leader.transport.Send(target.id, transport.ChannelReplica, request) })
 		scenario.runFor(50 * time.Millisecond)
 		require.Equal(scenario.t, term, scenario.getTerm(target, firstShard))
+	})
+}
+
+// A witness cannot show that no copy of the disk has acknowledged entries on another machine.
+func TestIntactReplicaAcknowledgesNothingBeforeItsAdmission(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		restarted := scenario.listVoters()[1]
+		restarted.kill(time.Millisecond)
+		scenario.filterFirstShard(func(message *replica.Message, _ []byte) bool {
+			require.False(scenario.t, message.Raft.Type == raft.AppendResponse && message.From.GetNode() == restarted.id)
+			return message.Kind != replica.KindAdmission
+		})
+		scenario.putKey(1, 1)
+		scenario.runFor(time.Second)
+		require.True(scenario.t, restarted.findReplica(firstShard).IsIntact())
 	})
 }

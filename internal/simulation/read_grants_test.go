@@ -56,3 +56,21 @@ func TestLatestReadIsNotConfirmedByARevokedGrant(t *testing.T) {
 		})
 	}
 }
+
+// The replica that a snapshot opens in place of a closed one does not know its grant, and may vote.
+func TestLatestReadIsNotConfirmedByTheGrantOfAClosedReplica(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		require.Nil(scenario.t, scenario.tryScan())
+		voters := scenario.listVoters()
+		for _, follower := range voters[1:] {
+			follower.process.Post(func() { follower.findReplica(firstShard).Close(func() {}) })
+			defer follower.kill(time.Millisecond)
+		}
+		scenario.runFor(10 * time.Millisecond)
+		isAnswered := false
+		scenario.client.sendAttempt(voters[0], &pb.Request{Direct: true, Get: &pb.GetRequest{Key: makeKey(1)}},
+			func(response *pb.Response) { isAnswered = response.Error == nil })
+		scenario.runFor(100 * time.Millisecond)
+		require.False(scenario.t, isAnswered)
+	})
+}

@@ -49,7 +49,8 @@ func (cluster *cluster) checkRecovery() {
 	cluster.requireSuccess("a scan after the purge", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
 	if cluster.failure == nil && cluster.waitsForErasure {
 		purge := cluster.history.acknowledged[len(cluster.history.acknowledged)-1]
-		if cluster.hasLargeClockErrors { // The history of a shard that is ahead ends only after the clocks reach it.
+		// The history of a shard that is ahead ends only after the clocks reach it. Two founders cannot outvote one wrong clock.
+		if cluster.hasLargeClockErrors || founderCount-cluster.missingFounderCount < 3 && slices.Contains(cluster.faults, FaultClockJump) {
 			cluster.world.AdvanceWallTime(max(hlc.Timestamp(purge.Commit).ToTime().Sub(cluster.world.GetWallTime()), 0))
 		}
 		cluster.requireProgress(func() error {
