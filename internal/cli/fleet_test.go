@@ -39,6 +39,11 @@ func TestShardCommands(t *testing.T) {
 	require.EqualValues(t, 6, runJSON[shardList](runner, "shard", "transfer-leader", shardID, "--to", "6").Shards[0].Leader)
 	require.Len(t, runJSON[shardList](runner, "shard", "list", "--node", "6").Shards, 1)
 
+	// Carriage returns alone would make one permanent boundary of all the keys.
+	refusal := runner.runWithInput("d\re\rf\r", "shard", "pre-split", "-")
+	require.Equal(t, exitInvalidInput, refusal.exitCode)
+	require.Contains(t, refusal.stderr, "line 1: the key has a carriage return")
+
 	// A byte-order mark, CRLF, a blank line and a repeated key change nothing.
 	result := runner.runWithInput("\ufeffx\r\n\r\nc\r\nx\r\nm\r\n", "shard", "pre-split", "-")
 	require.Equal(t, exitSuccess, result.exitCode, result.stderr)

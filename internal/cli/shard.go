@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -224,6 +225,9 @@ func (app *app) readSplitKeys(path string, flags keyFlags) (keys [][]byte, err e
 	err = readLines(input, func(line []byte) error {
 		if len(keys) == maxPreSplitShardCount {
 			return fmt.Errorf("more than %d keys", maxPreSplitShardCount)
+		}
+		if slices.Contains(line, '\r') {
+			return errors.New("the key has a carriage return; end lines with LF or CRLF, or use --hex")
 		}
 		key, err := flags.parseKey(app, string(line))
 		keys = append(keys, key)

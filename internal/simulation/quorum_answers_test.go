@@ -109,15 +109,7 @@ func TestLatestReadIsNotConfirmedByAnOldDisk(t *testing.T) {
 
 func TestOldDiskDoesNotCountTowardsACutoff(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
-		voters := scenario.listVoters()
-		oldDisk := voters[2].disk.Clone()
-		scenario.isolateMachines(voters[3], voters[4])
-		scenario.putKey(1, 1)
-		voters[0].kill(forever)
-		voters[1].kill(forever)
-		voters[2].kill(time.Millisecond)
-		voters[2].disk = oldDisk
-		scenario.world.Heal()
+		voters := scenario.leaveMajorityWithOldDisk()
 		var response *pb.Response
 		request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: []*pb.Span{pb.NewSpan(keyspan.Span{})}}}
 		scenario.client.sendAttempt(voters[3], request, func(result *pb.Response) { response = result })

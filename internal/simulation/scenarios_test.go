@@ -21,18 +21,24 @@ import (
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
+// leaveMajorityWithOldDisk commits a put on voters 0 to 2, stops voters 0 and 1, and restarts voter 2 on a disk without the put.
+func (scenario *scenario) leaveMajorityWithOldDisk() []*machine {
+	voters := scenario.listVoters()
+	oldDisk := voters[2].disk.Clone()
+	scenario.isolateMachines(voters[3], voters[4])
+	scenario.putKey(1, 1)
+
+	voters[0].kill(forever)
+	voters[1].kill(forever)
+	voters[2].kill(time.Millisecond)
+	voters[2].disk = oldDisk
+	scenario.world.Heal()
+	return voters
+}
+
 func TestShardWaitsWhenOnlyAnOldDiskCanCompleteAMajority(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
-		voters := scenario.listVoters()
-		oldDisk := voters[2].disk.Clone()
-		scenario.isolateMachines(voters[3], voters[4])
-		scenario.putKey(1, 1)
-
-		voters[0].kill(forever)
-		voters[1].kill(forever)
-		voters[2].kill(time.Millisecond)
-		voters[2].disk = oldDisk
-		scenario.world.Heal()
+		voters := scenario.leaveMajorityWithOldDisk()
 		require.NotNil(scenario.t, scenario.tryWrite(scenario.makePut(2)))
 		require.NotNil(scenario.t, scenario.tryScan())
 		require.Contains(scenario.t, scenario.findShard(firstShard).infos[voters[2].id].WaitReason, "old copy")
