@@ -173,6 +173,7 @@ func (applier *applier) takeApplyJob() applyJob {
 // resumeApply ends a wait for which isRunning was set.
 func (applier *applier) resumeApply() {
 	if applier.isRunning = false; !applier.replica.isClosed {
+		applier.replica.checkpoint.startCheckpoint() // Applies may be paused until it frees the write buffer.
 		applier.requestApply()
 	}
 }
@@ -192,12 +193,7 @@ func (applier *applier) finishApply(job *applyJob) {
 	}
 	if errors.Is(job.err, shard.ErrSplitNeedsSpace) {
 		applier.isRunning = true
-		host.Loop.Schedule(checkpointRetryDelay, func() {
-			if applier.isRunning = false; !replica.isClosed {
-				replica.checkpoint.startCheckpoint() // Applies may be paused until it frees the write buffer.
-				applier.requestApply()
-			}
-		})
+		host.Loop.Schedule(checkpointRetryDelay, applier.resumeApply)
 		return
 	}
 	if job.err != nil {
