@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/wilvane/tidemark/internal/env"
 )
@@ -211,17 +214,27 @@ type bufferedFile struct {
 type unsyncedWrites struct {
 	mutex   sync.RWMutex
 	pending []pendingWrite
+	// contents has the pending bytes at their offsets, or is nil. Like the kernel's dirty pages, it is outside
+	// the Go heap: one unsynced table can exceed the node's memory limit.
+	contents *os.File
 }
 
-type pendingWrite struct {
-	offset int64
-	data   []byte
-}
+type pendingWrite struct{ start, end int64 }
 
 func (file *bufferedFile) WriteAt(data []byte, offset int64) (int, error) {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
-	file.pending = append(file.pending, pendingWrite{offset, slices.Clone(data)})
+	if file.contents == nil {
+		descriptor, err := unix.MemfdCreate("unsynced", unix.MFD_CLOEXEC)
+		if err != nil {
+			return 0, fmt.Errorf("create a memory file for unsynced writes: %w", err)
+		}
+		file.contents = os.NewFile(uintptr(descriptor), "unsynced")
+	}
+	if _, err := file.contents.WriteAt(data, offset); err != nil {
+		return 0, err
+	}
+	file.pending = append(file.pending, pendingWrite{offset, offset + int64(len(data))})
 	return len(data), nil
 }
 
@@ -234,9 +247,11 @@ func (file *bufferedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	}
 	clear(buffer[byteCount:])
 	for _, write := range file.pending {
-		start, end := max(write.offset, offset), min(write.offset+int64(len(write.data)), offset+int64(len(buffer)))
+		start, end := max(write.start, offset), min(write.end, offset+int64(len(buffer)))
 		if start < end {
-			copy(buffer[start-offset:end-offset], write.data[start-write.offset:])
+			if _, err := file.contents.ReadAt(buffer[start-offset:end-offset], start); err != nil {
+				return 0, err
+			}
 		}
 		byteCount = max(byteCount, int(end-offset))
 	}
@@ -251,7 +266,7 @@ func (file *bufferedFile) GetSize() (int64, error) {
 	defer file.mutex.RUnlock()
 	size, err := file.File.GetSize()
 	for _, write := range file.pending {
-		size = max(size, write.offset+int64(len(write.data)))
+		size = max(size, write.end)
 	}
 	return size, err
 }
@@ -259,14 +274,24 @@ func (file *bufferedFile) GetSize() (int64, error) {
 func (file *bufferedFile) flushWrites() error {
 	file.mutex.Lock()
 	defer file.mutex.Unlock()
+	if file.contents == nil {
+		return nil
+	}
+	var data []byte
 	for len(file.pending) > 0 {
-		if _, err := file.File.WriteAt(file.pending[0].data, file.pending[0].offset); err != nil {
+		write := file.pending[0]
+		data = slices.Grow(data[:0], int(write.end-write.start))[:write.end-write.start]
+		if _, err := file.contents.ReadAt(data, write.start); err != nil {
+			return err
+		}
+		if _, err := file.File.WriteAt(data, write.start); err != nil {
 			return err
 		}
 		file.pending = file.pending[1:]
 	}
-	file.pending = nil
-	return nil
+	contents := file.contents
+	file.pending, file.contents = nil, nil
+	return contents.Close()
 }
 
 func (file *bufferedFile) Sync() error { return errors.Join(file.flushWrites(), file.File.Sync()) }
