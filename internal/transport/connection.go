@@ -169,6 +169,7 @@ func (link *connection) close(cause error) {
 		return
 	}
 	link.isClosed = true
+	link.queues.discardMessages()
 	link.watch.Close()
 	link.socket.CloseDescriptor()
 	delete(link.network.connections, link)

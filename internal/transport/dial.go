@@ -36,6 +36,7 @@ func (network *TCP) scheduleDial(state *peer) {
 func (network *TCP) finishDial(state *peer, err error) {
 	state.isDialing = false
 	if err != nil && state.active == nil {
+		state.backlog.discardMessages()
 		state.backlog = nil
 		state.redialDelay = min(max(2*state.redialDelay, minRedialDelay), maxRedialDelay)
 		network.reportDisconnect(state, err)
@@ -97,7 +98,7 @@ func (network *TCP) adoptConnection(result *handshake) error {
 	if err := network.adoptBoot(state, result); err != nil {
 		return err
 	}
-	link := &connection{handshake: result, network: network, owner: state, queues: &sendQueues{}}
+	link := &connection{handshake: result, network: network, owner: state, queues: newSendQueues(&network.sendBudget)}
 	link.tls, _ = result.stream.(*tls.Conn)
 	link.decoder = frameDecoder{onTimestamp: network.options.Clock.Observe, onMessage: link.deliverMessage}
 	var err error

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -32,111 +31,6 @@ var (
 		ChannelLiveness: 4 << 10, ChannelReplica: 32 << 20, ChannelRPC: 32 << 20, ChannelSnapshot: 16 << 20,
 	}
 )
-
-// sendQueue holds the unsent part of one channel's stream: copied bytes, with shared parts between them.
-type sendQueue struct {
-	copied      bytes.Buffer
-	shared      []sharedPart
-	sharedBytes int
-	// takenBytes counts the bytes that have left copied.
-	takenBytes int
-}
-
-// sharedPart is the unsent rest of a part above MaxCopiedBytes. It follows once takenBytes reaches offset.
-type sharedPart struct {
-	offset int
-	data   []byte
-}
-
-func (queue *sendQueue) getBytes() int { return queue.copied.Len() + queue.sharedBytes }
-
-func (queue *sendQueue) pushParts(parts [][]byte, payloadBytes int) {
-	copiedBytes := messageHeaderBytes
-	for _, part := range parts {
-		if len(part) <= MaxCopiedBytes {
-			copiedBytes += len(part)
-		}
-	}
-	queue.copied.Grow(copiedBytes)
-	message := queue.copied.AvailableBuffer()[:messageHeaderBytes]
-	checksum, checkedBytes := uint32(0), messageHeaderBytes
-	for _, part := range parts {
-		if len(part) <= MaxCopiedBytes {
-			message = append(message, part...)
-			continue
-		}
-		checksum = crc32.Update(crc32.Update(checksum, checksumTable, message[checkedBytes:]), checksumTable, part)
-		checkedBytes = len(message)
-		queue.shared = append(queue.shared, sharedPart{queue.takenBytes + queue.copied.Len() + len(message), part})
-		queue.sharedBytes += len(part)
-	}
-	binary.LittleEndian.PutUint32(message, uint32(payloadBytes))
-	binary.LittleEndian.PutUint32(message[4:], crc32.Update(checksum, checksumTable, message[checkedBytes:]))
-	queue.copied.Write(message)
-}
-
-// takeBytes removes and returns a prefix of up to limitBytes, which is empty only if the queue is.
-func (queue *sendQueue) takeBytes(limitBytes int) (taken []byte) {
-	if len(queue.shared) > 0 {
-		next := &queue.shared[0]
-		if next.offset == queue.takenBytes {
-			taken = next.data[:min(limitBytes, len(next.data))]
-			queue.sharedBytes -= len(taken)
-			if next.data = next.data[len(taken):]; len(next.data) == 0 {
-				queue.shared = slices.Delete(queue.shared, 0, 1)
-			}
-			return taken
-		}
-		limitBytes = min(limitBytes, next.offset-queue.takenBytes)
-	}
-	taken = queue.copied.Next(limitBytes)
-	queue.takenBytes += len(taken)
-	return taken
-}
-
-// sendQueues holds the queue of each channel.
-type sendQueues [ChannelCount]sendQueue
-
-// pushMessage returns false if the message is too large, or the queue has reached its channel's
-// limit or limitBytes.
-func (queues *sendQueues) pushMessage(channel Channel, parts [][]byte, limitBytes int) bool {
-	queue, payloadBytes := &queues[channel], 0
-	for _, part := range parts {
-		payloadBytes += len(part)
-	}
-	if payloadBytes > MaxMessageBytes || queue.getBytes() >= min(maxQueueBytes[channel], limitBytes) {
-		return false
-	}
-	queue.pushParts(parts, payloadBytes)
-	return true
-}
-
-func (queues *sendQueues) getBytes() int {
-	totalBytes := 0
-	for channel := range queues {
-		totalBytes += queues[channel].getBytes()
-	}
-	return totalBytes
-}
-
-// appendFrames moves one frame from each non-empty queue to buffer, in order of priority.
-func (queues *sendQueues) appendFrames(buffer []byte, timestamp hlc.Timestamp) []byte {
-	for channel := range queues {
-		if body := queues[channel].takeBytes(maxFrameBytes[channel]); len(body) > 0 {
-			buffer = append(appendFrameHeader(buffer, byte(channel), len(body), timestamp), body...)
-		}
-	}
-	return buffer
-}
-
-// releaseMemory frees the empty queues that a burst has enlarged.
-func (queues *sendQueues) releaseMemory() {
-	for channel := range queues {
-		if queues[channel].getBytes() == 0 && queues[channel].copied.Cap() > maxFrameBytes[channel] {
-			queues[channel] = sendQueue{}
-		}
-	}
-}
 
 func appendFrameHeader(buffer []byte, kind byte, bodyBytes int, timestamp hlc.Timestamp) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, kind), uint32(bodyBytes))

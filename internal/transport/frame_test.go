@@ -26,8 +26,8 @@ func decodeInPieces(input []byte, pieceBytes int) (messages decodedMessages, err
 }
 
 func encodeSample() []byte {
-	var queues sendQueues
-	queues.pushMessage(ChannelRPC, [][]byte{[]byte("ab"), []byte("c")}, MaxMessageBytes)
+	queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
+	queues.pushMessage(ChannelRPC, [][]byte{[]byte("ab"), []byte("c")})
 	return queues.appendFrames(nil, 0x0102030405060708)
 }
 
@@ -38,13 +38,13 @@ func TestFrameEncodingIsStable(t *testing.T) {
 
 func TestFramesRoundTripInAnyPieces(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var queues sendQueues
+		queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
 		var expected decodedMessages
 		var encoded []byte
 		for range rapid.IntRange(1, 12).Draw(t, "messageCount") {
 			channel := Channel(rapid.IntRange(0, int(ChannelCount)-1).Draw(t, "channel"))
 			payload := makePayload(rapid.IntRange(0, 80<<10).Draw(t, "payloadBytes"))
-			if queues.pushMessage(channel, [][]byte{payload}, MaxMessageBytes) {
+			if queues.pushMessage(channel, [][]byte{payload}) {
 				expected[channel] = append(expected[channel], string(payload))
 			}
 			if rapid.Bool().Draw(t, "isFlushed") {
@@ -91,19 +91,21 @@ func FuzzDecodeBytes(f *testing.F) {
 
 func TestLargePartsAreSharedAndKeepTheirOrder(t *testing.T) {
 	large, larger := makePayload(MaxCopiedBytes+1), makePayload(2*MaxCopiedBytes)
-	var queues sendQueues
+	queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
 	var expected decodedMessages
 	var encoded []byte
 	for _, parts := range [][][]byte{
 		{[]byte("small")}, {large}, {[]byte("header"), large, larger, []byte("trailer")}, {larger, []byte("between"), large}, {[]byte("last")},
 	} {
-		require.True(t, queues.pushMessage(ChannelReplica, parts, MaxMessageBytes))
+		require.True(t, queues.pushMessage(ChannelReplica, parts))
 		expected[ChannelReplica] = append(expected[ChannelReplica], string(bytes.Join(parts, nil)))
 		encoded = queues.appendFrames(encoded, 1)
-		queues.releaseMemory()
 	}
-	require.Less(t, queues[ChannelReplica].copied.Cap(), MaxCopiedBytes)
-	require.False(t, queues.pushMessage(ChannelReplica, nil, MaxCopiedBytes), "shared parts count toward the limit")
+	require.True(t, slices.ContainsFunc(queues[ChannelReplica].segments, func(queued segment) bool {
+		return len(queued.data) > 0 && &queued.data[0] == &larger[0]
+	}))
+	queues[ChannelReplica].budget.limitBytes = queues[ChannelReplica].budget.usedBytes + MaxCopiedBytes
+	require.False(t, queues.pushMessage(ChannelReplica, nil), "shared parts count toward the limit")
 	for queues.getBytes() > 0 {
 		encoded = queues.appendFrames(encoded, 1)
 	}

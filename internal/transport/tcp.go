@@ -46,7 +46,7 @@ type TCPOptions struct {
 	IsBlocked func(from, to identity.NodeID) bool
 	// IdleTimeout closes a connection without traffic. Zero selects one minute.
 	IdleTimeout time.Duration
-	// MaxQueueBytes, unless zero, lowers the limit of each queue to each peer.
+	// MaxQueueBytes, unless zero, lowers the limit of each queue. The queues to all peers share twice as much.
 	MaxQueueBytes int
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -89,6 +89,7 @@ type TCP struct {
 	connections map[*connection]struct{}
 	stats       Stats
 	resolver    resolver
+	sendBudget  sendBudget
 
 	unflushed, lazyConnections []*connection
 	flushCallback              func()
@@ -111,9 +112,10 @@ func NewTCP(options TCPOptions) *TCP {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, defaultIdleTimeout)
-	options.MaxQueueBytes = cmp.Or(options.MaxQueueBytes, math.MaxInt)
+	options.MaxQueueBytes = cmp.Or(options.MaxQueueBytes, math.MaxInt/2)
 	network := &TCP{
 		options:         options,
+		sendBudget:      sendBudget{limitBytes: 2 * options.MaxQueueBytes},
 		peers:           map[identity.NodeID]*peer{options.NodeID: {node: options.NodeID, bootID: options.BootID}},
 		connections:     map[*connection]struct{}{},
 		receiveBuffer:   make([]byte, receiveBufferBytes),
@@ -200,7 +202,7 @@ func (network *TCP) queueMessage(to identity.NodeID, channel Channel, parts [][]
 		return true
 	}
 	state := network.peers[to]
-	if queues := network.getQueues(state); queues == nil || !queues.pushMessage(channel, parts, network.options.MaxQueueBytes) {
+	if queues := network.getQueues(state); queues == nil || !queues.pushMessage(channel, parts) {
 		network.stats.DroppedMessageCount++
 		return false
 	}
@@ -224,7 +226,7 @@ func (network *TCP) getQueues(state *peer) *sendQueues {
 		return nil
 	}
 	if state.backlog == nil {
-		state.backlog = &sendQueues{}
+		state.backlog = newSendQueues(&network.sendBudget)
 		network.scheduleDial(state)
 	}
 	return state.backlog
@@ -298,7 +300,6 @@ func (network *TCP) sweepConnections() {
 		return
 	}
 	for link := range network.connections {
-		link.queues.releaseMemory()
 		link.idleSweepCount++
 		if link.idleSweepCount > sweepsPerIdleTimeout && link.isRetiring {
 			link.close(nil)

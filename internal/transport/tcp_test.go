@@ -278,8 +278,8 @@ func startRawHandshake(t *testing.T, target *testNode, bootID identity.BootID) n
 }
 
 func finishRawHandshake(t *testing.T, connection net.Conn, payload string) {
-	var queues sendQueues
-	queues.pushMessage(ChannelRPC, [][]byte{[]byte(payload)}, MaxMessageBytes)
+	queues := newSendQueues(&sendBudget{limitBytes: MaxMessageBytes})
+	queues.pushMessage(ChannelRPC, [][]byte{[]byte(payload)})
 	_, err := connection.Write(queues.appendFrames([]byte{1}, 0))
 	require.NoError(t, err)
 }
