@@ -30,7 +30,8 @@ samples takes one long stall for a lasting fault. Neither was built.
 - A node whose link is saturated cannot hand over: its transfers wait in the same queue. An earlier verdict did not help (1.2 s before
   and after; 2.4 s with two such nodes). Followers that replace it once its round trip exceeds the timeout did: at most 0.94 s in 40 runs.
 - Under loss, the followers saw that at different times. Two degraded nodes, one with loss, cost over 1 s in 5 of 60 runs. Preferring
-  successors with short round trips changed nothing. It helped that followers also act when the leader declares its network slow.
+  successors with short round trips changed nothing. It helped that followers also act when the leader declares its network slow (2 of 60).
+  That declaration came and went with each tick. Held for 1.6 s, it gave at most 0.83 s in 120 runs.
 - A healthy leader that reached one healthy and one degraded follower committed at the pace of the latter. It now hands over to a follower
   that has fewer peers down. That order is strict, so the leadership cannot circulate.
 

@@ -49,6 +49,8 @@ type healthReport struct {
 type health struct {
 	report     healthReport
 	loop, disk estimator
+	// stalledTickCount is the number of ticks for which a stalled round trip still restricts the node.
+	stalledTickCount int
 	// medianRoundTrip is that of the last tick.
 	medianRoundTrip time.Duration
 	// symptoms stay set until recoveryTime, a monotonic time that is probation after they were last observed.
@@ -85,17 +87,14 @@ func (monitor *Monitor) IsDelayed(node identity.NodeID) bool {
 func (monitor *Monitor) publishDelays() {
 	for _, state := range monitor.sortedPeers {
 		roundTrip, now := state.roundTrip.current-state.report.stall-monitor.health.report.stall, monitor.getUptime()
-		limit, interval := monitor.stats.Timeout, Probation
-		if state.restrictions&RestrictionSlowNetwork != 0 {
-			if state.slowTime == 0 || now-state.slowTime > Probation {
-				state.slowTime = now
-			}
-			if now-state.slowTime < Timeout { // The other followers hear of it within that time.
-				limit, interval = latencyMargin, 0
-			}
+		isDeclared := state.restrictions&RestrictionSlowNetwork != 0
+		if isDeclared && (state.slowTime == 0 || now-state.slowTime > Probation) {
+			state.slowTime = now
 		}
-		if state.isLive && roundTrip > max(limit, toleranceFactor*monitor.health.medianRoundTrip) &&
-			(state.delayedTime == 0 || now-state.delayedTime > interval) {
+		isObserved := roundTrip > max(monitor.stats.Timeout, toleranceFactor*monitor.health.medianRoundTrip) &&
+			(state.delayedTime == 0 || now-state.delayedTime > Probation)
+		// The other followers hear the declaration within Timeout.
+		if state.isLive && (isObserved || isDeclared && now-state.slowTime < Timeout) {
 			state.delayedTime, state.upTime = now, now
 			monitor.publishEvent(state.node, EventDelayed)
 		}
@@ -145,6 +144,14 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 		if own.current-ownWait > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonCurrent, commonRecent, peerWait)) {
 			stalled |= stalledRestrictions[index]
 		}
+	}
+	// Under loss, long round trips alternate with short ones. The symptom lasts until a sustained one can follow.
+	if stalled&RestrictionSlowNetwork != 0 {
+		health.stalledTickCount = ticksPerPeriod * sustainedPeriodCount
+	}
+	if health.stalledTickCount > 0 {
+		health.stalledTickCount--
+		stalled |= RestrictionSlowNetwork
 	}
 	monitor.updateProbation(slow)
 	return health.symptoms | stalled
