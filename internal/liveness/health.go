@@ -95,7 +95,9 @@ func (monitor *Monitor) publishDelays() {
 			(state.delayedTime == 0 || now-state.delayedTime > Probation)
 		// The other followers hear the declaration within Timeout.
 		if state.isLive && (isObserved || isDeclared && now-state.slowTime < Timeout) {
-			state.delayedTime, state.upTime = now, now
+			if state.delayedTime = now; !isDeclared { // A declared symptom has its own probation.
+				state.upTime = now
+			}
 			monitor.publishEvent(state.node, EventDelayed)
 		}
 	}

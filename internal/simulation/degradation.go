@@ -58,7 +58,7 @@ func (machine *machine) stopEachSecond() (repair func()) {
 
 // limitBandwidth queues what the machine sends. The link carries a follower's traffic, but not a leader's.
 func (machine *machine) limitBandwidth() (repair func()) {
-	const bytesPerSecond, maxQueueTime = 25_000, 3 * time.Second
+	const bytesPerSecond, maxQueueTime = 18_000, 3 * time.Second
 	var queueEndTime time.Duration
 	id := machine.id
 	return machine.cluster.world.AddInterceptor(func(from, _ identity.NodeID, _ transport.Channel, payload []byte) (time.Duration, bool) {
