@@ -70,9 +70,6 @@ type poller struct {
 	watches    map[int32]*Watch
 	events     []unix.EpollEvent
 	isClosed   bool
-	// alarm is a timerfd that the runtime polls, and that nothing reads.
-	alarm           *os.File
-	alarmDescriptor int
 	// wakeFile is an edge-triggered eventfd in the epoll instance.
 	wakeFile *os.File
 
@@ -95,17 +92,12 @@ func newPoller() (*poller, error) {
 		result.collectEvents(0)
 		return len(result.events) > 0
 	}
-	if result.alarmDescriptor, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC); err != nil {
-		result.close()
-		return nil, os.NewSyscallError("timerfd_create", err)
-	}
-	result.alarm = os.NewFile(uintptr(result.alarmDescriptor), "timerfd")
-	// os.NewFile registers only a non-blocking descriptor with the runtime.
 	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err = os.NewSyscallError("eventfd", err); err == nil {
 		result.wakeFile = os.NewFile(uintptr(wakeDescriptor), "eventfd")
 		err = result.setInterest(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET)
 	}
+	// os.NewFile registers only a non-blocking descriptor with the runtime.
 	if err := errors.Join(err, unix.SetNonblock(descriptor, true), result.attachToRuntime()); err != nil {
 		result.close()
 		return nil, err
@@ -173,16 +165,6 @@ func (poller *poller) waitInRuntime() {
 	}
 }
 
-// sleep is time.Sleep with a resolution below a millisecond. An idle runtime rounds its wait to
-// milliseconds, so the alarm interrupts that wait just after the runtime's timer is due.
-func (poller *poller) sleep(delay time.Duration) {
-	const margin = 5 * time.Microsecond
-	expiry := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay + margin))}
-	deadline := time.Now().Add(delay)
-	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(poller.alarmDescriptor), 0, uintptr(unsafe.Pointer(&expiry)), 0, 0, 0) // Without it, the sleep is only longer.
-	time.Sleep(time.Until(deadline))
-}
-
 // sleepWithProcessor sleeps without telling the scheduler. No other goroutine can use the processor meanwhile.
 func sleepWithProcessor(delay time.Duration) {
 	// The runtime's preemption signal ends the call early.
@@ -216,6 +198,6 @@ func (poller *poller) dispatchEvents() {
 func (poller *poller) close() {
 	poller.isClosed = true
 	poller.detachFromRuntime()
-	_, _ = poller.alarm.Close(), poller.wakeFile.Close()
+	_ = poller.wakeFile.Close()
 	_ = unix.Close(poller.descriptor)
 }

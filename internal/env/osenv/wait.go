@@ -13,9 +13,9 @@ const (
 	maxDedicatedWait = 20 * time.Millisecond
 )
 
-// dedicationPlanner decides whether the loop keeps its processor while it waits. That hides the wait from the
+// dedicationPlanner decides whether an unpaced loop keeps its processor while it waits. That hides the wait from the
 // Go scheduler, which would otherwise switch threads several times per cycle. A loop that is idle, or whose
-// unpaced cycles mostly wake other goroutines, waits in the scheduler instead. See journal/event-loop.md.
+// cycles mostly wake other goroutines, waits in the scheduler instead. See journal/event-loop.md.
 type dedicationPlanner struct {
 	windowEndTime          time.Duration
 	cycleCount, yieldCount int
@@ -39,9 +39,10 @@ func (loop *Loop) RequestYield() { loop.mustYield.Store(true) }
 // waitForWork returns when the next cycle should start, with the poller's events collected.
 func (loop *Loop) waitForWork() {
 	mustYield := loop.mustYield.Swap(false)
-	loop.dedication.recordCycle(loop.cycleStartTime, mustYield && !loop.pacer.isPaced())
-	isPaced, isDedicated := loop.pacer.isPaced(), loop.dedication.isDedicated
-	if isPaced || isDedicated {
+	loop.dedication.recordCycle(loop.cycleStartTime, mustYield)
+	isPaced := loop.pacer.isPaced()
+	isDedicated := isPaced || loop.dedication.isDedicated
+	if isDedicated {
 		loop.poller.detachFromRuntime()
 	} else if loop.poller.attachToRuntime() != nil {
 		isDedicated, mustYield = true, true // No file descriptor is free.
@@ -55,10 +56,8 @@ func (loop *Loop) waitForWork() {
 	}
 	switch delay := deadline - loop.GetMonotonicTime(); {
 	case delay <= 0:
-	case isPaced && isDedicated:
-		sleepWithProcessor(delay)
 	case isPaced:
-		loop.poller.sleep(delay)
+		sleepWithProcessor(delay)
 	case isDedicated:
 		loop.poller.collectEvents(min(delay, maxDedicatedWait))
 		return
