@@ -184,9 +184,8 @@ func (loop *Loop) runCycle() {
 	loop.isFlushPending.Store(false)
 	loop.flush()
 	loop.stats.CycleCount++
-	duration := loop.GetMonotonicTime() - startTime
-	loop.stats.BusyTime += duration
-	loop.pacer.recordCycle(wallTime, startTime, duration, loop.cycleRequestCount)
+	loop.stats.BusyTime += loop.GetMonotonicTime() - startTime
+	loop.pacer.recordCycle(wallTime, startTime, loop.cycleRequestCount)
 }
 
 func (loop *Loop) runDeferred() {

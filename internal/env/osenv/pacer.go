@@ -7,8 +7,8 @@ const (
 	cyclesPerBatch = 4
 	// Consecutive nodes are positionStep of positionCount parts of an interval apart, also around a ring of five.
 	positionStep, positionCount = 2, 5
-	// A loop halves its cycle interval below lowUtilization, and restores it above highUtilization.
-	lowUtilization, highUtilization = 0.15, 0.22
+	// A loop halves its cycle interval below lowRate requests per second, and restores it above highRate.
+	lowRate, highRate = 2500, 3000
 
 	// Pacing starts only with a wall-clock second, so that all nodes on a request's path start together.
 	windowsPerSecond = 16
@@ -39,15 +39,14 @@ type pacer struct {
 	// batchInterval is zero if the loop is never paced.
 	batchInterval time.Duration
 	// position is the offset of the node's instants, in parts of the cycle interval.
-	position    time.Duration
-	utilization float64
-	isBusy      bool
+	position time.Duration
+	meanRate float64
+	isBusy   bool
 
 	// The current window began at the monotonic time windowStartTime.
 	window          int64
 	windowStartTime time.Duration
 	requestCount    int
-	busyTime        time.Duration
 	// hasConcurrency is set if a cycle of the window had more than one request.
 	hasConcurrency bool
 
@@ -61,9 +60,8 @@ func newPacer(cycleInterval time.Duration, nodeNumber uint32) pacer {
 
 func (pacer *pacer) isPaced() bool { return pacer.credit > 0 }
 
-// recordCycle takes the start of a cycle on both clocks, its duration, and the requests that it began.
-func (pacer *pacer) recordCycle(wallTime, startTime, duration time.Duration, requestCount int) {
-	pacer.busyTime += duration
+// recordCycle takes the start of a cycle on both clocks, and the requests that it began.
+func (pacer *pacer) recordCycle(wallTime, startTime time.Duration, requestCount int) {
 	if pacer.isPaced() {
 		pacer.credit = min(pacer.credit+time.Duration(requestCount)*pacer.creditPerRequest-(startTime-pacer.lastCycleTime), maxCredit)
 	}
@@ -76,20 +74,17 @@ func (pacer *pacer) recordCycle(wallTime, startTime, duration time.Duration, req
 }
 
 func (pacer *pacer) startWindow(window int64, startTime time.Duration) {
-	seconds := max(startTime-pacer.windowStartTime, rateWindow/2).Seconds()
-	if pacer.isPaced() {
-		const utilizationWeight = 8
-		pacer.utilization += (min(pacer.busyTime.Seconds()/seconds, 1) - pacer.utilization) / utilizationWeight
-		pacer.isBusy = pacer.utilization > highUtilization || pacer.isBusy && pacer.utilization > lowUtilization
-	}
-	rate := float64(pacer.requestCount) / seconds
+	rate := float64(pacer.requestCount) / max(startTime-pacer.windowStartTime, rateWindow/2).Seconds()
+	const rateWeight = 8
+	pacer.meanRate += (rate - pacer.meanRate) / rateWeight
+	pacer.isBusy = pacer.meanRate > highRate || pacer.isBusy && pacer.meanRate > lowRate
 	startsSecond := window/windowsPerSecond != pacer.window/windowsPerSecond
 	if (window+1)%windowsPerMeasurement == 0 {
 		pacer.credit = 0
 	} else if startsSecond && !pacer.isPaced() && pacer.hasConcurrency && rate >= minPacedRate {
 		pacer.credit, pacer.creditPerRequest = 2*pacer.batchInterval, time.Duration(float64(time.Second)/(minRateShare*rate))
 	}
-	pacer.window, pacer.windowStartTime, pacer.requestCount, pacer.busyTime, pacer.hasConcurrency = window, startTime, 0, 0, false
+	pacer.window, pacer.windowStartTime, pacer.requestCount, pacer.hasConcurrency = window, startTime, 0, false
 }
 
 func (pacer *pacer) getCycleInterval() time.Duration {

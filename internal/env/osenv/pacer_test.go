@@ -37,7 +37,7 @@ func (model *pacerModel) measurePacedShare(duration time.Duration, unpacedRate, 
 			requestCount++
 		}
 		model.now += step
-		model.pacer.recordCycle(model.now, model.now, step/10, requestCount)
+		model.pacer.recordCycle(model.now, model.now, requestCount)
 	}
 	return float64(pacedTime) / float64(duration)
 }
@@ -72,7 +72,7 @@ func TestPacingResumesAfterABurst(t *testing.T) {
 func TestOneCallerIsNeverPaced(t *testing.T) {
 	pacer := pacer{batchInterval: testBatchInterval}
 	for now := time.Duration(0); now < 10*time.Second; now += 100 * time.Microsecond {
-		pacer.recordCycle(now, now, 10*time.Microsecond, 1)
+		pacer.recordCycle(now, now, 1)
 		require.False(t, pacer.isPaced())
 	}
 }
@@ -90,19 +90,19 @@ func TestRoundTripBetweenNeighborsTakesOneInterval(t *testing.T) {
 	}
 }
 
-func TestCycleIntervalFollowsUtilization(t *testing.T) {
+func TestCycleIntervalFollowsTheRequestRate(t *testing.T) {
 	pacer, now := newPacer(2*time.Millisecond, 1), time.Duration(0)
-	findInterval := func(cycleTime time.Duration) time.Duration {
+	findInterval := func(rate int) time.Duration {
 		for range 5000 {
-			now += time.Millisecond
-			pacer.recordCycle(now, now, cycleTime, 4)
+			now += 10 * time.Millisecond
+			pacer.recordCycle(now, now, rate/100)
 		}
 		return pacer.getCycleInterval()
 	}
-	require.Equal(t, time.Millisecond, findInterval(180*time.Microsecond))
-	require.Equal(t, 2*time.Millisecond, findInterval(400*time.Microsecond))
-	require.Equal(t, 2*time.Millisecond, findInterval(180*time.Microsecond))
-	require.Equal(t, time.Millisecond, findInterval(50*time.Microsecond))
+	require.Equal(t, time.Millisecond, findInterval(2800))
+	require.Equal(t, 2*time.Millisecond, findInterval(4000))
+	require.Equal(t, 2*time.Millisecond, findInterval(2800))
+	require.Equal(t, time.Millisecond, findInterval(2000))
 }
 
 func TestLoopRunsEveryPhaseAndTimerInBothModes(t *testing.T) {
