@@ -39,6 +39,8 @@ type ScanOptions struct {
 	Limit int
 	// Reverse returns the rows in descending key order.
 	Reverse bool
+	// KeysOnly returns rows with empty values. No value leaves its replica.
+	KeysOnly bool
 	// BorrowsRows makes ScanPageAsync pass rows that are valid only until its callback returns,
 	// which saves a copy and the garbage of each page. The blocking forms ignore it.
 	BorrowsRows bool
@@ -105,6 +107,7 @@ func (client *Client) continuePage(ctx context.Context, span Span, options ScanO
 		ReplicaNodeId: options.ReplicaNodeID,
 		Limit:         uint32(min(options.Limit, math.MaxInt32)),
 		Reverse:       options.Reverse,
+		KeysOnly:      options.KeysOnly,
 	}
 	call, err := client.newCall(ctx, &pb.Request{Scan: &scan}, keyspan.Span{Start: span.Start, End: span.End})
 	if err != nil {

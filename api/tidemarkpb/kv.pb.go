@@ -950,6 +950,210 @@ func (x *GetResponse) GetReadTimestamp() uint64 {
 	return 0
 }
 
+type MultiGetRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,000 keys, in any order. The call fails with INVALID_ARGUMENT if their encoded rows exceed 16 MiB.
+	Keys [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// If zero, the read sees every write acknowledged earlier.
+	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiGetRequest) Reset() {
+	*x = MultiGetRequest{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiGetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiGetRequest) ProtoMessage() {}
+
+func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
+func (*MultiGetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MultiGetRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *MultiGetRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+type MultiGetResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One row for each distinct key that is present, in key order.
+	Rows          []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MultiGetResponse) Reset() {
+	*x = MultiGetResponse{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MultiGetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MultiGetResponse) ProtoMessage() {}
+
+func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
+func (*MultiGetResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MultiGetResponse) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *MultiGetResponse) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+type GetUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageRequest) Reset() {
+	*x = GetUsageRequest{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageRequest) ProtoMessage() {}
+
+func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
+func (*GetUsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GetUsageRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+type GetUsageResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowCount uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// The size of the keys and values, before compression and replication.
+	ByteCount     uint64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetUsageResponse) Reset() {
+	*x = GetUsageResponse{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetUsageResponse) ProtoMessage() {}
+
+func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
+func (*GetUsageResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetUsageResponse) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *GetUsageResponse) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -961,14 +1165,18 @@ type ScanRequest struct {
 	Limit   uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	Reverse bool   `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	// If set, the page has only the rows with a higher timestamp.
-	WrittenAfter  uint64 `protobuf:"fixed64,6,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
+	WrittenAfter uint64 `protobuf:"fixed64,6,opt,name=written_after,json=writtenAfter,proto3" json:"written_after,omitempty"`
+	// If set, the rows have no values.
+	KeysOnly bool `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// If set, the page has row_count but no rows, and a limit of zero means none. It excludes keys_only.
+	CountOnly     bool `protobuf:"varint,8,opt,name=count_only,json=countOnly,proto3" json:"count_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1188,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1201,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1038,19 +1246,35 @@ func (x *ScanRequest) GetWrittenAfter() uint64 {
 	return 0
 }
 
+func (x *ScanRequest) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCountOnly() bool {
+	if x != nil {
+		return x.CountOnly
+	}
+	return false
+}
+
 type ScanResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	ReadTimestamp uint64                 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
 	// The part of the span that this page did not read. Unset after the last page.
 	RemainingSpan *Span `protobuf:"bytes,3,opt,name=remaining_span,json=remainingSpan,proto3" json:"remaining_span,omitempty"`
+	// The number of rows that this page returns or counts.
+	RowCount      uint32 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1286,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1299,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1099,6 +1323,13 @@ func (x *ScanResponse) GetRemainingSpan() *Span {
 	return nil
 }
 
+func (x *ScanResponse) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
 // ScanPage is a ScanResponse whose rows are still serialized.
 type ScanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1113,7 +1344,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1356,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1369,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1180,7 +1411,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1423,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1436,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1231,7 +1462,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1474,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1487,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1279,6 +1510,9 @@ type Request struct {
 	Scan         *ScanRequest         `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	GetTimestamp *GetTimestampRequest `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
 	GetRoute     *GetRouteRequest     `protobuf:"bytes,7,opt,name=get_route,json=getRoute,proto3" json:"get_route,omitempty"`
+	// Its result is in Response.scan. Neither it nor get_usage can be direct.
+	MultiGet *MultiGetRequest `protobuf:"bytes,9,opt,name=multi_get,json=multiGet,proto3" json:"multi_get,omitempty"`
+	GetUsage *GetUsageRequest `protobuf:"bytes,10,opt,name=get_usage,json=getUsage,proto3" json:"get_usage,omitempty"`
 	// The authenticated caller. The server overwrites it.
 	Principal     string `protobuf:"bytes,15,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1287,7 +1521,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1533,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1546,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1364,6 +1598,20 @@ func (x *Request) GetGetRoute() *GetRouteRequest {
 	return nil
 }
 
+func (x *Request) GetMultiGet() *MultiGetRequest {
+	if x != nil {
+		return x.MultiGet
+	}
+	return nil
+}
+
+func (x *Request) GetGetUsage() *GetUsageRequest {
+	if x != nil {
+		return x.GetUsage
+	}
+	return nil
+}
+
 func (x *Request) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -1381,13 +1629,14 @@ type Response struct {
 	Scan          *ScanPage              `protobuf:"bytes,5,opt,name=scan,proto3" json:"scan,omitempty"`
 	GetTimestamp  *GetTimestampResponse  `protobuf:"bytes,6,opt,name=get_timestamp,json=getTimestamp,proto3" json:"get_timestamp,omitempty"`
 	GetRoute      *GetRouteResponse      `protobuf:"bytes,7,opt,name=get_route,json=getRoute,proto3" json:"get_route,omitempty"`
+	GetUsage      *GetUsageResponse      `protobuf:"bytes,10,opt,name=get_usage,json=getUsage,proto3" json:"get_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1648,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1661,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1464,6 +1713,13 @@ func (x *Response) GetGetRoute() *GetRouteResponse {
 	return nil
 }
 
+func (x *Response) GetGetUsage() *GetUsageResponse {
+	if x != nil {
+		return x.GetUsage
+	}
+	return nil
+}
+
 // GetRouteRequest asks for the route of one key. The node answers at once, without asking another.
 type GetRouteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1474,7 +1730,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1742,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1755,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -1519,7 +1775,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1787,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1800,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -1563,7 +1819,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1831,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1844,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1609,7 +1865,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1877,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1890,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1665,7 +1921,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1933,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1946,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -1734,7 +1990,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +2002,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +2015,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -1800,7 +2056,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2068,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2081,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -1883,7 +2139,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2151,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2164,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -1942,7 +2198,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2210,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2223,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -1994,7 +2250,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2262,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2275,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2044,7 +2300,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2312,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2325,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2170,18 +2426,34 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"X\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xd8\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"L\n" +
+	"\x0fMultiGetRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"_\n" +
+	"\x10MultiGetResponse\x12$\n" +
+	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"8\n" +
+	"\x0fGetUsageRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"N\n" +
+	"\x10GetUsageResponse\x12\x1b\n" +
+	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"\x94\x02\n" +
 	"\vScanRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
 	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x18\n" +
 	"\areverse\x18\x05 \x01(\bR\areverse\x12#\n" +
-	"\rwritten_after\x18\x06 \x01(\x06R\fwrittenAfter\"\x95\x01\n" +
+	"\rwritten_after\x18\x06 \x01(\x06R\fwrittenAfter\x12\x1b\n" +
+	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x1d\n" +
+	"\n" +
+	"count_only\x18\b \x01(\bR\tcountOnly\"\xb2\x01\n" +
 	"\fScanResponse\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.tidemark.v1.RowR\x04rows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
-	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\"\xab\x01\n" +
+	"\x0eremaining_span\x18\x03 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\rR\browCount\"\xab\x01\n" +
 	"\bScanPage\x12!\n" +
 	"\fencoded_rows\x18\x01 \x01(\fR\vencodedRows\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x128\n" +
@@ -2191,7 +2463,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12<\n" +
 	"\x1acutoff_timeout_nanoseconds\x18\x02 \x01(\x04R\x18cutoffTimeoutNanoseconds\"4\n" +
 	"\x14GetTimestampResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xdd\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"\xd3\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\x12/\n" +
@@ -2199,8 +2471,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x03get\x18\x04 \x01(\v2\x17.tidemark.v1.GetRequestR\x03get\x12,\n" +
 	"\x04scan\x18\x05 \x01(\v2\x18.tidemark.v1.ScanRequestR\x04scan\x12E\n" +
 	"\rget_timestamp\x18\x06 \x01(\v2 .tidemark.v1.GetTimestampRequestR\fgetTimestamp\x129\n" +
-	"\tget_route\x18\a \x01(\v2\x1c.tidemark.v1.GetRouteRequestR\bgetRoute\x12\x1c\n" +
-	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\xd3\x02\n" +
+	"\tget_route\x18\a \x01(\v2\x1c.tidemark.v1.GetRouteRequestR\bgetRoute\x129\n" +
+	"\tmulti_get\x18\t \x01(\v2\x1c.tidemark.v1.MultiGetRequestR\bmultiGet\x129\n" +
+	"\tget_usage\x18\n" +
+	" \x01(\v2\x1c.tidemark.v1.GetUsageRequestR\bgetUsage\x12\x1c\n" +
+	"\tprincipal\x18\x0f \x01(\tR\tprincipal\"\x8f\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x120\n" +
@@ -2208,7 +2483,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x03get\x18\x04 \x01(\v2\x18.tidemark.v1.GetResponseR\x03get\x12)\n" +
 	"\x04scan\x18\x05 \x01(\v2\x15.tidemark.v1.ScanPageR\x04scan\x12F\n" +
 	"\rget_timestamp\x18\x06 \x01(\v2!.tidemark.v1.GetTimestampResponseR\fgetTimestamp\x12:\n" +
-	"\tget_route\x18\a \x01(\v2\x1d.tidemark.v1.GetRouteResponseR\bgetRoute\"#\n" +
+	"\tget_route\x18\a \x01(\v2\x1d.tidemark.v1.GetRouteResponseR\bgetRoute\x12:\n" +
+	"\tget_usage\x18\n" +
+	" \x01(\v2\x1d.tidemark.v1.GetUsageResponseR\bgetUsage\"#\n" +
 	"\x0fGetRouteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"<\n" +
 	"\x10GetRouteResponse\x12(\n" +
@@ -2274,11 +2551,13 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +
 	"\x15REPLICA_ROLE_INCOMING\x10\x02\x12\x19\n" +
-	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xa7\x03\n" +
+	"\x15REPLICA_ROLE_OUTGOING\x10\x032\xb9\x04\n" +
 	"\bKeyValue\x12>\n" +
 	"\x05Write\x12\x19.tidemark.v1.WriteRequest\x1a\x1a.tidemark.v1.WriteResponse\x128\n" +
-	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12;\n" +
-	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x12S\n" +
+	"\x03Get\x12\x17.tidemark.v1.GetRequest\x1a\x18.tidemark.v1.GetResponse\x12G\n" +
+	"\bMultiGet\x12\x1c.tidemark.v1.MultiGetRequest\x1a\x1d.tidemark.v1.MultiGetResponse\x12;\n" +
+	"\x04Scan\x12\x18.tidemark.v1.ScanRequest\x1a\x19.tidemark.v1.ScanResponse\x12G\n" +
+	"\bGetUsage\x12\x1c.tidemark.v1.GetUsageRequest\x1a\x1d.tidemark.v1.GetUsageResponse\x12S\n" +
 	"\fGetTimestamp\x12 .tidemark.v1.GetTimestampRequest\x1a!.tidemark.v1.GetTimestampResponse\x12C\n" +
 	"\x06Stream\x12\x19.tidemark.v1.RequestBatch\x1a\x1a.tidemark.v1.ResponseBatch(\x010\x01\x12J\n" +
 	"\tGetRoutes\x12\x1d.tidemark.v1.GetRoutesRequest\x1a\x1e.tidemark.v1.GetRoutesResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
@@ -2296,7 +2575,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -2311,24 +2590,28 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*Row)(nil),                  // 10: tidemark.v1.Row
 	(*GetRequest)(nil),           // 11: tidemark.v1.GetRequest
 	(*GetResponse)(nil),          // 12: tidemark.v1.GetResponse
-	(*ScanRequest)(nil),          // 13: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 14: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 15: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 16: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 17: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 18: tidemark.v1.Request
-	(*Response)(nil),             // 19: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 20: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 21: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 22: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 23: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 24: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 25: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 26: tidemark.v1.ShardDescriptor
-	(*Route)(nil),                // 27: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 28: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 29: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 30: tidemark.v1.GetRoutesResponse
+	(*MultiGetRequest)(nil),      // 13: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 14: tidemark.v1.MultiGetResponse
+	(*GetUsageRequest)(nil),      // 15: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 16: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 17: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 18: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 19: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 20: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 21: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 22: tidemark.v1.Request
+	(*Response)(nil),             // 23: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 24: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 25: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 26: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 27: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 28: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 29: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 30: tidemark.v1.ShardDescriptor
+	(*Route)(nil),                // 31: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 32: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 33: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 34: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
@@ -2338,50 +2621,59 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	5,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
 	8,  // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
 	10, // 6: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	2,  // 7: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	10, // 8: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 9: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 10: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 11: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	7,  // 12: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	11, // 13: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	13, // 14: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	16, // 15: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	20, // 16: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	24, // 17: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	9,  // 18: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	12, // 19: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	15, // 20: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	17, // 21: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	21, // 22: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	27, // 23: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	18, // 24: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	19, // 25: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 26: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	27, // 27: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 28: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	25, // 29: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	26, // 30: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 31: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	27, // 32: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	28, // 33: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	7,  // 34: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	11, // 35: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	13, // 36: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	16, // 37: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	22, // 38: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	29, // 39: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	9,  // 40: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	12, // 41: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	14, // 42: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	17, // 43: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	23, // 44: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	30, // 45: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	40, // [40:46] is the sub-list for method output_type
-	34, // [34:40] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	10, // 7: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 8: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 9: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	10, // 10: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 11: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 12: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 13: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	7,  // 14: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	11, // 15: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	17, // 16: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	20, // 17: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	24, // 18: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	13, // 19: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	15, // 20: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	28, // 21: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	9,  // 22: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	12, // 23: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	19, // 24: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	21, // 25: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	25, // 26: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	16, // 27: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	31, // 28: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	22, // 29: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	23, // 30: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 31: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	31, // 32: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 33: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	29, // 34: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	30, // 35: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 36: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	31, // 37: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	32, // 38: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	7,  // 39: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	11, // 40: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	13, // 41: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	17, // 42: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	15, // 43: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	20, // 44: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	26, // 45: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	33, // 46: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	9,  // 47: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	12, // 48: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	14, // 49: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	18, // 50: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	16, // 51: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	21, // 52: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	27, // 53: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	34, // 54: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	47, // [47:55] is the sub-list for method output_type
+	39, // [39:47] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2395,7 +2687,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

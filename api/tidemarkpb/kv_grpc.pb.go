@@ -21,7 +21,9 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	KeyValue_Write_FullMethodName        = "/tidemark.v1.KeyValue/Write"
 	KeyValue_Get_FullMethodName          = "/tidemark.v1.KeyValue/Get"
+	KeyValue_MultiGet_FullMethodName     = "/tidemark.v1.KeyValue/MultiGet"
 	KeyValue_Scan_FullMethodName         = "/tidemark.v1.KeyValue/Scan"
+	KeyValue_GetUsage_FullMethodName     = "/tidemark.v1.KeyValue/GetUsage"
 	KeyValue_GetTimestamp_FullMethodName = "/tidemark.v1.KeyValue/GetTimestamp"
 	KeyValue_Stream_FullMethodName       = "/tidemark.v1.KeyValue/Stream"
 	KeyValue_GetRoutes_FullMethodName    = "/tidemark.v1.KeyValue/GetRoutes"
@@ -39,8 +41,12 @@ type KeyValueClient interface {
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Get reads one key.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// MultiGet reads up to 1,000 keys on any shards, at one timestamp.
+	MultiGet(ctx context.Context, in *MultiGetRequest, opts ...grpc.CallOption) (*MultiGetResponse, error)
 	// Scan reads one page of a span.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// GetUsage estimates the current rows of a span from a sample of each shard.
+	GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error)
 	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans,
 	// and below every write that is sent to them after it returns.
 	GetTimestamp(ctx context.Context, in *GetTimestampRequest, opts ...grpc.CallOption) (*GetTimestampResponse, error)
@@ -79,10 +85,30 @@ func (c *keyValueClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.C
 	return out, nil
 }
 
+func (c *keyValueClient) MultiGet(ctx context.Context, in *MultiGetRequest, opts ...grpc.CallOption) (*MultiGetResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MultiGetResponse)
+	err := c.cc.Invoke(ctx, KeyValue_MultiGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keyValueClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
 	err := c.cc.Invoke(ctx, KeyValue_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) GetUsage(ctx context.Context, in *GetUsageRequest, opts ...grpc.CallOption) (*GetUsageResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetUsageResponse)
+	err := c.cc.Invoke(ctx, KeyValue_GetUsage_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -134,8 +160,12 @@ type KeyValueServer interface {
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	// Get reads one key.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// MultiGet reads up to 1,000 keys on any shards, at one timestamp.
+	MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error)
 	// Scan reads one page of a span.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// GetUsage estimates the current rows of a span from a sample of each shard.
+	GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error)
 	// GetTimestamp returns a range-delete cutoff at or above every write acknowledged in the spans,
 	// and below every write that is sent to them after it returns.
 	GetTimestamp(context.Context, *GetTimestampRequest) (*GetTimestampResponse, error)
@@ -160,8 +190,14 @@ func (UnimplementedKeyValueServer) Write(context.Context, *WriteRequest) (*Write
 func (UnimplementedKeyValueServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
 }
+func (UnimplementedKeyValueServer) MultiGet(context.Context, *MultiGetRequest) (*MultiGetResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MultiGet not implemented")
+}
 func (UnimplementedKeyValueServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKeyValueServer) GetUsage(context.Context, *GetUsageRequest) (*GetUsageResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetUsage not implemented")
 }
 func (UnimplementedKeyValueServer) GetTimestamp(context.Context, *GetTimestampRequest) (*GetTimestampResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetTimestamp not implemented")
@@ -229,6 +265,24 @@ func _KeyValue_Get_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyValue_MultiGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MultiGetRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).MultiGet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_MultiGet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).MultiGet(ctx, req.(*MultiGetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _KeyValue_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ScanRequest)
 	if err := dec(in); err != nil {
@@ -243,6 +297,24 @@ func _KeyValue_Scan_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeyValueServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_GetUsage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetUsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).GetUsage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_GetUsage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).GetUsage(ctx, req.(*GetUsageRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -306,8 +378,16 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _KeyValue_Get_Handler,
 		},
 		{
+			MethodName: "MultiGet",
+			Handler:    _KeyValue_MultiGet_Handler,
+		},
+		{
 			MethodName: "Scan",
 			Handler:    _KeyValue_Scan_Handler,
+		},
+		{
+			MethodName: "GetUsage",
+			Handler:    _KeyValue_GetUsage_Handler,
 		},
 		{
 			MethodName: "GetTimestamp",

@@ -53,6 +53,12 @@ func (request *Request) Validate() *Error {
 	if request.GetTimestamp != nil {
 		operationCount, failure = operationCount+1, request.GetTimestamp.Validate()
 	}
+	if request.MultiGet != nil {
+		operationCount, failure = operationCount+1, request.MultiGet.Validate()
+	}
+	if request.GetUsage != nil {
+		operationCount, failure = operationCount+1, request.GetUsage.Span.Validate("span")
+	}
 	if request.GetRoute != nil {
 		operationCount++
 	}
@@ -63,6 +69,8 @@ func (request *Request) Validate() *Error {
 		return failure
 	case request.GetTimestamp != nil:
 		return newInvalidError("direct is set, but get_timestamp needs several replicas")
+	case request.MultiGet != nil || request.GetUsage != nil:
+		return newInvalidError("direct is set, but multi_get and get_usage may need several shards")
 	case request.Write != nil && request.Write.Id == nil:
 		return newInvalidError("id is unset, but a direct write needs one")
 	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "":
@@ -118,6 +126,9 @@ func (request *GetRequest) Validate() *Error {
 
 // Validate returns an INVALID_ARGUMENT error if the scan breaks a limit, or nil.
 func (request *ScanRequest) Validate() *Error {
+	if request.KeysOnly && request.CountOnly {
+		return newInvalidError("keys_only and count_only are both set, expected at most one")
+	}
 	if failure := request.Span.Validate("span"); failure != nil {
 		return failure
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"runtime/debug"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 )
 
@@ -29,35 +31,52 @@ func (flags *readFlags) addTo(command *cobra.Command) {
 	command.Flags().Uint32Var(&flags.replicaNodeID, "replica", 0, "read from the replica on the node with this `ID`")
 }
 
+func (flags *readFlags) readKeys(ctx context.Context, cluster *client.Client, keys [][]byte) ([]client.GetResult, error) {
+	if len(keys) > 1 {
+		return cluster.MultiGet(ctx, keys, client.MultiGetOptions{Timestamp: client.Timestamp(flags.timestamp)})
+	}
+	result, err := cluster.Get(ctx, keys[0], client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID})
+	return []client.GetResult{result}, err
+}
+
 func newGetCommand(app *app) *cobra.Command {
 	var key keyFlags
 	var read readFlags
 	command := &cobra.Command{
-		Use:   "get KEY",
-		Short: "Read one key",
-		Long:  "Read one key. An absent key gives no rows, and is not an error.",
-		Args:  cobra.ExactArgs(1),
+		Use:   "get KEY...",
+		Short: "Read up to 1,000 keys, at one timestamp",
+		Long:  "Read up to 1,000 keys, at one timestamp. An absent key gives no row, and is not an error.",
+		Args:  cobra.RangeArgs(1, pb.MaxMultiGetKeyCount),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			keyBytes, err := key.parseKey(app, arguments[0])
-			if err != nil {
-				return err
+			if len(arguments) > 1 && read.replicaNodeID != 0 {
+				return newInputError("--replica is set with %d keys, expected 1 key", len(arguments))
+			}
+			var keys [][]byte
+			for _, argument := range arguments {
+				keyBytes, err := key.parseKey(app, argument)
+				if err != nil {
+					return err
+				}
+				keys = append(keys, keyBytes)
 			}
 			cluster, err := app.dialClient(command.Context())
 			if err != nil {
 				return err
 			}
-			result, err := cluster.Get(command.Context(), keyBytes,
-				client.ReadOptions{Timestamp: client.Timestamp(read.timestamp), ReplicaNodeID: read.replicaNodeID})
+			results, err := read.readKeys(command.Context(), cluster, keys)
 			if err != nil {
 				return err
 			}
 			printer := newRowPrinter(app, key.isTuple)
-			if result.Found {
+			for _, result := range results {
+				if !result.Found {
+					continue
+				}
 				if err := printer.print(result.Row); err != nil {
 					return err
 				}
 			}
-			return printer.finish(result.ReadTimestamp)
+			return printer.finish(results[0].ReadTimestamp)
 		},
 	}
 	key.addTo(command)
@@ -91,6 +110,7 @@ func newScanCommand(app *app) *cobra.Command {
 			defer debug.SetGCPercent(debug.SetGCPercent(1000))
 			options.Timestamp, options.ReplicaNodeID = client.Timestamp(read.timestamp), read.replicaNodeID
 			scanner, printer := cluster.Scan(command.Context(), toClientSpan(span), options), newRowPrinter(app, len(spans.tuples) > 0)
+			printer.omitsValues = options.KeysOnly
 			for row, err := range scanner.All() {
 				if err == nil {
 					err = printer.print(row)
@@ -106,6 +126,7 @@ func newScanCommand(app *app) *cobra.Command {
 	read.addTo(command)
 	command.Flags().IntVar(&options.Limit, "limit", 0, "print at most this many rows (default: all)")
 	command.Flags().BoolVar(&options.Reverse, "reverse", false, "start at the highest key")
+	command.Flags().BoolVar(&options.KeysOnly, "keys-only", false, "read keys and timestamps, but no values")
 	return command
 }
 
@@ -118,10 +139,18 @@ type rowRecord struct {
 	Timestamp client.Timestamp `json:"timestamp,string"`
 }
 
+// keyRecord is a rowRecord without a value.
+type keyRecord struct {
+	Key       string           `json:"key"`
+	KeyHex    string           `json:"key_hex,omitempty"`
+	Timestamp client.Timestamp `json:"timestamp,string"`
+}
+
 // rowPrinter prints any number of rows in constant memory.
 type rowPrinter struct {
 	app          *app
 	hasTupleKeys bool
+	omitsValues  bool
 	output       *bufio.Writer
 	// lines wait until enough of them have arrived to choose the width of the key column.
 	lines     []tableLine
@@ -152,6 +181,9 @@ func (printer *rowPrinter) print(row client.Row) error {
 			separator = "  "
 		}
 		_, _ = printer.output.WriteString(separator)
+		if printer.omitsValues {
+			return printer.encoder.Encode(keyRecord{record.Key, record.KeyHex, record.Timestamp})
+		}
 		return printer.encoder.Encode(&record)
 	}
 	if printer.rowCount == 1 {
@@ -176,7 +208,11 @@ func (printer *rowPrinter) flushLines() error {
 		keyWidth = max(keyWidth, utf8.RuneCountInString(line.key))
 	}
 	for _, line := range printer.lines {
-		fmt.Fprintf(printer.output, "%-*s  %-19s  %s\n", keyWidth, line.key, line.timestamp, line.value)
+		if printer.omitsValues {
+			fmt.Fprintf(printer.output, "%-*s  %s\n", keyWidth, line.key, line.timestamp)
+		} else {
+			fmt.Fprintf(printer.output, "%-*s  %-19s  %s\n", keyWidth, line.key, line.timestamp, line.value)
+		}
 	}
 	printer.lines, printer.lineBytes = printer.lines[:0], 0
 	return printer.output.Flush()

@@ -76,6 +76,8 @@ type Coordinator struct {
 	ledShards    map[identity.ShardID]*ledShard
 	requestBytes int
 	router       *routing.Router
+	// multiGetBytes is the size of the rows that unfinished multi-gets hold.
+	multiGetBytes int
 	// backoffCount is the number of retries that wait.
 	backoffCount int
 	voterPolls   voterPollState
@@ -151,6 +153,10 @@ func (coordinator *Coordinator) serve(request *pb.Request, isDirectory bool, res
 		job.serveGet(request.Get, finish)
 	case request.Scan != nil:
 		job.serveScan(request.Scan, finish)
+	case request.MultiGet != nil:
+		job.serveMultiGet(request.MultiGet, finish)
+	case request.GetUsage != nil:
+		job.serveUsage(request.GetUsage, finish)
 	default:
 		coordinator.findCutoff(request.GetTimestamp, isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
 			if failure != nil {

@@ -69,19 +69,20 @@ type shardVisitor func(key []byte, done func(*coordinatorpb.ShardResponse))
 type fanOut struct {
 	job   *job
 	keys  keySet
-	visit shardVisitor
+	visit func(planned keyspan.Span, done func(*coordinatorpb.ShardResponse))
 	done  func(highest hlc.Timestamp, failure *pb.Error)
 	// regions are the spans that are neither covered nor being visited.
-	regions     []keyspan.Span
-	activeCount int
-	highest     hlc.Timestamp
-	isDone      bool
+	regions                     []keyspan.Span
+	activeCount, maxActiveCount int
+	highest                     hlc.Timestamp
+	isDone                      bool
 }
 
 // visitShards runs a fan-out over the keys in regions. done runs once, at the first failure or
 // after the last visit.
 func (job *job) visitShards(keys keySet, regions []keyspan.Span, visit shardVisitor, done func(hlc.Timestamp, *pb.Error)) {
-	(&fanOut{job: job, keys: keys, regions: regions, visit: visit, done: done}).advance()
+	visitStart := func(planned keyspan.Span, done func(*coordinatorpb.ShardResponse)) { visit(planned.Start, done) }
+	(&fanOut{job: job, keys: keys, regions: regions, visit: visitStart, maxActiveCount: maxConcurrentVisits, done: done}).advance()
 }
 
 // listAllKeys returns the regions of a fan-out that skips nothing.
@@ -100,7 +101,7 @@ func listKeysOutside(span keyspan.Span) []keyspan.Span {
 }
 
 func (fanOut *fanOut) advance() {
-	for !fanOut.isDone && len(fanOut.regions) > 0 && fanOut.activeCount < maxConcurrentVisits {
+	for !fanOut.isDone && len(fanOut.regions) > 0 && fanOut.activeCount < fanOut.maxActiveCount {
 		region := fanOut.regions[len(fanOut.regions)-1]
 		fanOut.regions = fanOut.regions[:len(fanOut.regions)-1]
 		var isFound bool
@@ -110,7 +111,7 @@ func (fanOut *fanOut) advance() {
 		planned := fanOut.job.getRoutes().FindEdge(region, false).Span
 		fanOut.addRemainder(region, planned.End)
 		fanOut.activeCount++
-		fanOut.visit(planned.Start, func(response *coordinatorpb.ShardResponse) {
+		fanOut.visit(planned, func(response *coordinatorpb.ShardResponse) {
 			fanOut.activeCount--
 			if response.Error != nil {
 				fanOut.finish(response.Error)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"bytes"
-	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -19,6 +18,11 @@ const maxPageTime = time.Second
 // findReadTimestamp returns the timestamp of a latest read of span: the highest one among the
 // leaders of its shards, each taken after the overlapping prepared writes were resolved.
 func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
+	job.findReadTimestampOfKeys(spanSet{span}, span, respond, done)
+}
+
+// findReadTimestampOfKeys is findReadTimestamp for only those shards of span that hold one of keys.
+func (job *job) findReadTimestampOfKeys(keys keySet, span keyspan.Span, respond Responder, done func(readTimestamp uint64)) {
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		call := job.newKeyCall(key, nil, nil)
 		var requested keyspan.Span
@@ -32,7 +36,7 @@ func (job *job) findReadTimestamp(span keyspan.Span, respond Responder, done fun
 		}
 		call.start()
 	}
-	job.visitShards(spanSet{span}, listAllKeys(), visit, func(highest hlc.Timestamp, failure *pb.Error) {
+	job.visitShards(keys, listAllKeys(), visit, func(highest hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			job.isCancelled = true
 			respond(&pb.Response{Error: failure})
@@ -84,7 +88,7 @@ func (scan *pageScan) start(readTimestamp uint64) {
 }
 
 func (scan *pageScan) getRemainingLimit() uint32 {
-	return cmp.Or(scan.request.Limit, pb.DefaultPageRows) - scan.rowCount
+	return scan.request.GetRowLimit() - scan.rowCount
 }
 
 func (scan *pageScan) readShard() {
@@ -102,7 +106,7 @@ func (scan *pageScan) readShard() {
 			}
 			return &coordinatorpb.ShardRequest{Key: requested.Start, End: requested.End, Request: &pb.Request{Direct: true, Scan: &pb.ScanRequest{
 				Span: pb.NewSpan(requested), ReadTimestamp: scan.readTimestamp, Limit: scan.getRemainingLimit(), Reverse: request.Reverse,
-				WrittenAfter: request.WrittenAfter,
+				WrittenAfter: request.WrittenAfter, KeysOnly: request.KeysOnly, CountOnly: request.CountOnly,
 			}}}
 		},
 		done: func(response *coordinatorpb.ShardResponse) {

@@ -16,9 +16,10 @@ import (
 //  3. A task of its own.
 const (
 	// maxLoopReadTime is how long the loop reads in one pass. Beyond it, workers add cores.
-	maxLoopReadTime  = 500 * time.Microsecond
-	readsPerTask     = 32
-	maxSmallScanRows = 200
+	maxLoopReadTime          = 500 * time.Microsecond
+	readsPerTask             = 32
+	maxSmallScanRows         = 200
+	maxSmallMultiGetKeyCount = 8
 )
 
 // submitReads runs the cycle's runnable reads, or hands them to the executor.
@@ -67,8 +68,10 @@ func (host *Host) submitBlockingRead(read *read) {
 }
 
 func (read *read) isSmall() bool {
-	scan := read.request.Scan
-	return scan == nil || (scan.Limit > 0 && scan.Limit <= maxSmallScanRows)
+	if scan := read.request.Scan; scan != nil {
+		return scan.Limit > 0 && scan.Limit <= maxSmallScanRows
+	}
+	return len(read.request.MultiGet.GetKeys()) <= maxSmallMultiGetKeyCount
 }
 
 // tryRespond answers and recycles read, and returns true, unless mode does not permit that. It may run off the loop.
@@ -103,6 +106,9 @@ func (read *read) execute(mode lsm.ReadMode) (*pb.Response, error) {
 	}
 	if get := read.request.Get; get != nil {
 		return machine.TryGet(get.Key, read.timestamp, mode)
+	}
+	if get := read.request.MultiGet; get != nil {
+		return machine.TryMultiGet(get.Keys, read.timestamp, mode)
 	}
 	return machine.TryScan(read.request.Scan, read.timestamp, mode)
 }

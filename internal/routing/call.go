@@ -17,6 +17,8 @@ const (
 	OperationGet
 	OperationScan
 	OperationGetTimestamp
+	OperationMultiGet
+	OperationGetUsage
 )
 
 // ClientConnections is what a client knows of its connections.
@@ -48,6 +50,10 @@ func MakeCall(request *pb.Request, span keyspan.Span) Call {
 		call.Operation, call.ReplicaNode, call.IsReverse = OperationScan, identity.NodeID(request.Scan.ReplicaNodeId), request.Scan.Reverse
 	case request.GetTimestamp != nil:
 		call.Operation = OperationGetTimestamp
+	case request.MultiGet != nil:
+		call.Operation = OperationMultiGet
+	case request.GetUsage != nil:
+		call.Operation = OperationGetUsage
 	}
 	return call
 }
@@ -89,7 +95,8 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 		}
 		return connections.FindResponsiveNode(), false
 	}
-	isLocal := call.Operation != OperationGetTimestamp && call.ReplicaNode == 0 &&
+	needsCoordinator := call.Operation == OperationGetTimestamp || call.Operation == OperationMultiGet || call.Operation == OperationGetUsage
+	isLocal := !needsCoordinator && call.ReplicaNode == 0 &&
 		(call.Operation != OperationScan || segment.Span.Equal(call.Span))
 	return node, isLocal && !isBypassed
 }
@@ -102,6 +109,7 @@ func (call *Call) ReadResponse(response *pb.Response) *pb.Error {
 	hasResult := [...]bool{
 		OperationWrite: response.Write != nil, OperationGet: response.Get != nil,
 		OperationScan: response.Scan != nil, OperationGetTimestamp: response.GetTimestamp != nil,
+		OperationMultiGet: response.Scan != nil, OperationGetUsage: response.GetUsage != nil,
 	}
 	if !hasResult[call.Operation] {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "response has neither an error nor the operation's result")

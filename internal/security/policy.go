@@ -89,6 +89,14 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 	if scan := request.Scan; scan != nil && !granted.read.containsSpan(scan.Span.GetKeySpan()) {
 		return newSpanDenial(user, "read", scan.Span.GetKeySpan())
 	}
+	for _, key := range request.MultiGet.GetKeys() {
+		if !granted.read.containsKey(key) {
+			return newKeyDenial(user, "read", key)
+		}
+	}
+	if usage := request.GetUsage; usage != nil && !granted.read.containsSpan(usage.Span.GetKeySpan()) {
+		return newSpanDenial(user, "read", usage.Span.GetKeySpan())
+	}
 	for _, message := range request.GetTimestamp.GetSpans() {
 		if span := message.GetKeySpan(); !granted.read.containsSpan(span) && !granted.rangeDelete.containsSpan(span) {
 			return newSpanDenial(user, "read or range-delete", span)

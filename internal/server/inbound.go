@@ -261,6 +261,7 @@ func (service *keyValueService) receiveRequest(ctx context.Context, receive func
 func getUnaryOperation(request proto.Message) operation {
 	var labelled pb.Request
 	labelled.Get, _ = request.(*pb.GetRequest)
+	labelled.MultiGet, _ = request.(*pb.MultiGetRequest)
 	labelled.Scan, _ = request.(*pb.ScanRequest)
 	labelled.GetTimestamp, _ = request.(*pb.GetTimestampRequest)
 	return getOperation(&labelled)

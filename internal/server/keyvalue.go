@@ -35,10 +35,25 @@ func (service *keyValueService) Scan(ctx context.Context, request *pb.ScanReques
 		return nil, err
 	}
 	page := response.Scan
-	result := &pb.ScanResponse{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan}
+	result := &pb.ScanResponse{ReadTimestamp: page.ReadTimestamp, RemainingSpan: page.RemainingSpan, RowCount: page.RowCount}
 	// The encoder copies unknown fields verbatim, so the rows reach the caller without being decoded here.
 	result.ProtoReflect().SetUnknown(page.EncodedRows)
 	return result, nil
+}
+
+func (service *keyValueService) MultiGet(ctx context.Context, request *pb.MultiGetRequest) (*pb.MultiGetResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{MultiGet: request})
+	if err != nil {
+		return nil, err
+	}
+	result := &pb.MultiGetResponse{ReadTimestamp: response.Scan.ReadTimestamp}
+	result.ProtoReflect().SetUnknown(response.Scan.EncodedRows) // As in Scan.
+	return result, nil
+}
+
+func (service *keyValueService) GetUsage(ctx context.Context, request *pb.GetUsageRequest) (*pb.GetUsageResponse, error) {
+	response, err := service.serveUnary(ctx, &pb.Request{GetUsage: request})
+	return response.GetGetUsage(), err
 }
 
 func (service *keyValueService) GetTimestamp(ctx context.Context, request *pb.GetTimestampRequest) (*pb.GetTimestampResponse, error) {

@@ -27,10 +27,12 @@ const (
 	operationScan
 	operationGetTimestamp
 	operationGetRoute
+	operationMultiGet
+	operationGetUsage
 	operationCount
 )
 
-var operationNames = [operationCount]string{"write", "range_delete", "get", "scan", "get_timestamp", "get_route"}
+var operationNames = [operationCount]string{"write", "range_delete", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage"}
 
 // durationBounds are the upper bounds of the latency histogram, in seconds.
 var durationBounds = []float64{0.00025, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10}
@@ -45,6 +47,10 @@ func getOperation(request *pb.Request) operation {
 		return operationGetTimestamp
 	case request.GetRoute != nil:
 		return operationGetRoute
+	case request.MultiGet != nil:
+		return operationMultiGet
+	case request.GetUsage != nil:
+		return operationGetUsage
 	case len(request.Write.GetRangeDeletes()) > 0:
 		return operationRangeDelete
 	}

@@ -12,6 +12,7 @@ import (
 const (
 	requestsField                                                                = 1
 	requestTagField, requestGetField, requestScanField, requestGetTimestampField = 1, 4, 5, 6
+	requestMultiGetField, requestGetUsageField                                   = 9, 10
 	tagWriteRequest                                                              = 3<<3 | byte(protowire.BytesType)
 	tagScanRequest                                                               = requestScanField<<3 | byte(protowire.BytesType)
 )
@@ -71,6 +72,10 @@ func decodeEnvelope(message []byte) (tag uint64, kind operation, err error) {
 			kind = operationScan
 		case requestGetTimestampField:
 			kind = operationGetTimestamp
+		case requestMultiGetField:
+			kind = operationMultiGet
+		case requestGetUsageField:
+			kind = operationGetUsage
 		}
 	}
 	return tag, kind, nil

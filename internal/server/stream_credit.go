@@ -31,7 +31,8 @@ type scanQueue struct {
 }
 
 func isLongScan(request *pb.Request) bool {
-	return request.Scan != nil && (request.Scan.Limit == 0 || request.Scan.Limit > maxShortScanRows)
+	return request.Scan != nil && (request.Scan.Limit == 0 || request.Scan.Limit > maxShortScanRows) ||
+		len(request.MultiGet.GetKeys()) > maxShortScanRows
 }
 
 // getCreditBytes is safe for concurrent use.

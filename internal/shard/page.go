@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -134,7 +133,7 @@ func (builder *pageBuilder) makeResponse(request *pb.ScanRequest, readTimestamp 
 	return response
 }
 
-func getRowLimit(request *pb.ScanRequest) int { return int(cmp.Or(request.Limit, pb.DefaultPageRows)) }
+func getRowLimit(request *pb.ScanRequest) int { return int(request.GetRowLimit()) }
 
 // Scan reads one page of a span within the shard at readTimestamp. It reports failures as Get does.
 // A page that ends at the work limit may be short or empty. The rows of the response must not be modified.
@@ -161,7 +160,10 @@ func (machine *Machine) scanPage(request *pb.ScanRequest, readTimestamp hlc.Time
 	if request.WrittenAfter != 0 {
 		cache = nil
 	}
-	if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
+	if request.KeysOnly || request.CountOnly {
+		cache = nil
+		response, err = scanWithoutValues(view, request, readTimestamp)
+	} else if page := cache.lockPage(machine.pageCacheID, request, readTimestamp); page != nil {
 		response, err = page.serveRequest(view, request, readTimestamp)
 		cache.unlockPage(page)
 	} else {

@@ -67,6 +67,9 @@ func (cluster *cluster) startRandomCall() {
 		return
 	}
 	client := drawElement(cluster.random, cluster.clients...)
+	if cluster.random.IntN(10) == 0 {
+		client.runMultiGet(cluster.drawMultiGet())
+	}
 	if cluster.random.IntN(5) < 2 {
 		client.runRead(cluster.drawRead(), func(failure *pb.Error) {
 			if failure == nil && cluster.isFaultPhase() {

@@ -12,8 +12,8 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// Serve makes one attempt of a validated write, get or scan on the local replica that holds its
-// key. A read with a timestamp uses any replica; the others need the leader. respond runs on the
+// Serve makes one attempt of a validated write or read on the local replica that holds its key. The keys of a multi-get
+// are sorted and distinct. A read with a timestamp uses any replica; the others need the leader. respond runs on the
 // loop for a write, and on any goroutine for a read.
 func (store *Store) Serve(request *pb.Request, respond Responder) {
 	key := getRoutingKey(request)
@@ -37,6 +37,10 @@ func getRoutingKey(request *pb.Request) []byte {
 		return request.Write.GetHomeKey()
 	case request.Get != nil:
 		return request.Get.Key
+	case request.MultiGet != nil:
+		return request.MultiGet.Keys[0]
+	case request.GetUsage != nil:
+		return request.GetUsage.Span.Start
 	default:
 		return request.Scan.GetSpan().GetStart()
 	}
@@ -44,7 +48,8 @@ func getRoutingKey(request *pb.Request) []byte {
 
 func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request *pb.Request, respond Responder) {
 	target, failure := store.getReplica(id, local)
-	parameter, timestamp := "read_timestamp", hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp()))
+	parameter := "read_timestamp"
+	timestamp := hlc.Timestamp(max(request.Get.GetReadTimestamp(), request.Scan.GetReadTimestamp(), request.MultiGet.GetReadTimestamp()))
 	if request.Write != nil {
 		parameter, timestamp = "cutoff", hlc.Timestamp(request.Write.Cutoff)
 	}
@@ -65,12 +70,16 @@ func (store *Store) serveOnShard(id identity.ShardID, local *localShard, request
 		target.Write(request.Write, respond)
 	case request.Get != nil:
 		target.Read(request, keyspan.FromKey(request.Get.Key), hlc.Timestamp(request.Get.ReadTimestamp), respond)
-	case request.Scan == nil:
+	case request.MultiGet != nil && local.span.ContainsSpan(shard.GetKeyHull(request.MultiGet.Keys)):
+		target.Read(request, shard.GetKeyHull(request.MultiGet.Keys), timestamp, respond)
+	case request.GetUsage != nil && local.span.ContainsSpan(request.GetUsage.Span.GetKeySpan()):
+		store.serveUsage(target, request.GetUsage.Span.GetKeySpan(), respond)
+	case request.Scan == nil && request.MultiGet == nil && request.GetUsage == nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "a direct request must be a write, a get or a scan")
-	case local.span.ContainsSpan(request.Scan.Span.GetKeySpan()):
+	case request.Scan != nil && local.span.ContainsSpan(request.Scan.Span.GetKeySpan()):
 		target.Read(request, request.Scan.Span.GetKeySpan(), hlc.Timestamp(request.Scan.ReadTimestamp), respond)
 	default:
-		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the scan extends past the end of shard %d", id)
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the read extends past the end of shard %d", id)
 		failure.Routes = []*pb.Route{target.GetRoute()}
 	}
 	if failure != nil {

@@ -67,6 +67,9 @@ type Options struct {
 
 // Store is the set of replicas on one node.
 type Store struct {
+	// usageEstimateCount is the number of estimates on the executor.
+	usageEstimateCount int
+
 	options   Options
 	log       *raftlog.Log
 	engine    *lsm.Engine

@@ -18,7 +18,7 @@ from tidemark._errors import (
     TidemarkError,
     UnavailableError,
 )
-from tidemark._types import Key, Page, Row, Span, WriteResult
+from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
 from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, Purge
 
 __all__ = [
@@ -32,6 +32,7 @@ __all__ = [
     "DiskFullError",
     "InvalidArgumentError",
     "Key",
+    "MultiGetResult",
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",
@@ -43,6 +44,7 @@ __all__ = [
     "Span",
     "TidemarkError",
     "UnavailableError",
+    "Usage",
     "WriteResult",
     "load_credentials",
     "tuples",

@@ -3,7 +3,7 @@
 import copy
 import math
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from types import EllipsisType
@@ -18,9 +18,11 @@ from tidemark._errors import CutoffTimeoutError, InvalidArgumentError, OutcomeUn
 from tidemark._retry import AttemptError, Retry, Sequencer
 from tidemark._types import (
     Key,
+    MultiGetResult,
     Page,
     Row,
     Span,
+    Usage,
     WriteResult,
     check_positive_integer,
     check_seconds,
@@ -36,6 +38,7 @@ from tidemark.proto import kv_pb2, purges_pb2
 _MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
 _MAX_PAGE_BYTES = 1 << 20
+_MAX_KEY_BYTES, _MAX_MULTI_GET_KEY_COUNT = 8 << 10, 1000
 
 
 class Client:
@@ -151,12 +154,51 @@ class Client:
         response = self._read_message("KeyValue/Get", request, kv_pb2.GetResponse)
         return Row(response.row.key, response.row.value, response.row.timestamp) if response.HasField("row") else None
 
-    def scan_page(self, span: Span, *, limit: int = 1000, reverse: bool = False, read_timestamp: int | datetime | None = None) -> Page:
-        """Return up to limit rows of span. A page also ends at about 1 MiB."""
+    def multi_get(self, keys: Iterable[Key], *, read_timestamp: int | datetime | None = None) -> MultiGetResult:
+        """Read 1 to 1,000 keys on any shards, at one timestamp. Their rows may have up to 16 MiB.
+
+        keys cannot be a tuple, because that is one key.
+        """
+        if isinstance(keys, tuple | bytes | str) or not isinstance(keys, Iterable):
+            raise InvalidArgumentError(f"keys has the type {type(keys).__name__}, expected a list of keys")
+        encoded_keys = [encode_key(f"keys[{index}]", key) for index, key in enumerate(keys)]
+        if not 0 < len(encoded_keys) <= _MAX_MULTI_GET_KEY_COUNT:
+            raise InvalidArgumentError(f"keys has {len(encoded_keys)} elements, expected 1 to {_MAX_MULTI_GET_KEY_COUNT}")
+        if (key_bytes := max(map(len, encoded_keys))) > _MAX_KEY_BYTES:
+            raise InvalidArgumentError(f"an element of keys has {key_bytes} bytes, above the limit of {_MAX_KEY_BYTES}")
+        request = kv_pb2.MultiGetRequest(keys=encoded_keys, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp))
+        response = self._read_message("KeyValue/MultiGet", request, kv_pb2.MultiGetResponse)
+        rows_by_key = {row.key: Row(row.key, row.value, row.timestamp) for row in response.rows}
+        return MultiGetResult([rows_by_key.get(key) for key in encoded_keys], response.read_timestamp)
+
+    def count_rows(self, span: Span, *, read_timestamp: int | datetime | None = None) -> int:
+        """Return the exact number of rows in span at one timestamp. The nodes read every row and send none."""
+        request = kv_pb2.ScanRequest(
+            span=encode_span(span), count_only=True, read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp)
+        )
+        row_count = 0
+        while True:
+            response = self._read_message("KeyValue/Scan", request, kv_pb2.ScanResponse)
+            row_count += response.row_count
+            if not response.HasField("remaining_span"):
+                return row_count
+            request.span.CopyFrom(response.remaining_span)
+            request.read_timestamp = response.read_timestamp
+
+    def get_usage(self, span: Span) -> Usage:
+        """Estimate the current rows of span from a sample of each shard."""
+        response = self._read_message("KeyValue/GetUsage", kv_pb2.GetUsageRequest(span=encode_span(span)), kv_pb2.GetUsageResponse)
+        return Usage(response.row_count, response.byte_count)
+
+    def scan_page(
+        self, span: Span, *, limit: int = 1000, reverse: bool = False, keys_only: bool = False, read_timestamp: int | datetime | None = None
+    ) -> Page:
+        """Return up to limit rows of span. A page also ends at about 1 MiB. With keys_only, the values are empty."""
         request = kv_pb2.ScanRequest(
             span=encode_span(span),
             limit=check_positive_integer("limit", limit, 32),
             reverse=check_type("reverse", reverse, bool),
+            keys_only=check_type("keys_only", keys_only, bool),
             read_timestamp=_encode_optional_timestamp("read_timestamp", read_timestamp),
         )
         rows: list[Row] = []
@@ -173,13 +215,21 @@ class Client:
             request.limit, request.read_timestamp = limit - len(rows), response.read_timestamp
 
     def scan(
-        self, span: Span, *, limit: int | None = None, reverse: bool = False, read_timestamp: int | datetime | None = None
+        self,
+        span: Span,
+        *,
+        limit: int | None = None,
+        reverse: bool = False,
+        keys_only: bool = False,
+        read_timestamp: int | datetime | None = None,
     ) -> Iterator[Row]:
         """Iterate over span, or its first limit rows, at one timestamp. The first page is read before this returns."""
         remaining_count = 2**64 if limit is None else check_positive_integer("limit", limit, 64)
 
         def read_page(span: Span, remaining_count: int, read_timestamp: int | datetime | None) -> Page:
-            return self.scan_page(span, limit=min(remaining_count, 1000), reverse=reverse, read_timestamp=read_timestamp)
+            return self.scan_page(
+                span, limit=min(remaining_count, 1000), reverse=reverse, keys_only=keys_only, read_timestamp=read_timestamp
+            )
 
         def iterate_rows(page: Page, remaining_count: int) -> Iterator[Row]:
             while True:

@@ -127,6 +127,22 @@ class Page:
 
 
 @dataclass(frozen=True)
+class MultiGetResult:
+    """rows has an element for each requested key, in the same order. It is None if the key is absent."""
+
+    rows: list[Row | None]
+    read_timestamp: int
+
+
+@dataclass(frozen=True)
+class Usage:
+    """An estimate of a span. byte_count is the size of the keys and values, before compression and replication."""
+
+    row_count: int
+    byte_count: int
+
+
+@dataclass(frozen=True)
 class WriteResult:
     """An acknowledged write. cutoff and purge_id are None unless it has range deletes."""
 

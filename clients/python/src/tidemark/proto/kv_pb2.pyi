@@ -180,31 +180,67 @@ class GetResponse(_message.Message):
     read_timestamp: int
     def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
 
+class MultiGetRequest(_message.Message):
+    __slots__ = ("keys", "read_timestamp")
+    KEYS_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    keys: _containers.RepeatedScalarFieldContainer[bytes]
+    read_timestamp: int
+    def __init__(self, keys: _Optional[_Iterable[bytes]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+
+class MultiGetResponse(_message.Message):
+    __slots__ = ("rows", "read_timestamp")
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    rows: _containers.RepeatedCompositeFieldContainer[Row]
+    read_timestamp: int
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+
+class GetUsageRequest(_message.Message):
+    __slots__ = ("span",)
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    span: Span
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+
+class GetUsageResponse(_message.Message):
+    __slots__ = ("row_count", "byte_count")
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
+    BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    row_count: int
+    byte_count: int
+    def __init__(self, row_count: _Optional[int] = ..., byte_count: _Optional[int] = ...) -> None: ...
+
 class ScanRequest(_message.Message):
-    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after")
+    __slots__ = ("span", "read_timestamp", "replica_node_id", "limit", "reverse", "written_after", "keys_only", "count_only")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REPLICA_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     REVERSE_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_AFTER_FIELD_NUMBER: _ClassVar[int]
+    KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
+    COUNT_ONLY_FIELD_NUMBER: _ClassVar[int]
     span: Span
     read_timestamp: int
     replica_node_id: int
     limit: int
     reverse: bool
     written_after: int
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ...) -> None: ...
+    keys_only: bool
+    count_only: bool
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ..., limit: _Optional[int] = ..., reverse: bool = ..., written_after: _Optional[int] = ..., keys_only: bool = ..., count_only: bool = ...) -> None: ...
 
 class ScanResponse(_message.Message):
-    __slots__ = ("rows", "read_timestamp", "remaining_span")
+    __slots__ = ("rows", "read_timestamp", "remaining_span", "row_count")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
+    ROW_COUNT_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     read_timestamp: int
     remaining_span: Span
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
+    row_count: int
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., read_timestamp: _Optional[int] = ..., remaining_span: _Optional[_Union[Span, _Mapping]] = ..., row_count: _Optional[int] = ...) -> None: ...
 
 class ScanPage(_message.Message):
     __slots__ = ("encoded_rows", "read_timestamp", "remaining_span", "row_count")
@@ -233,7 +269,7 @@ class GetTimestampResponse(_message.Message):
     def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
 
 class Request(_message.Message):
-    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "principal")
+    __slots__ = ("tag", "direct", "write", "get", "scan", "get_timestamp", "get_route", "multi_get", "get_usage", "principal")
     TAG_FIELD_NUMBER: _ClassVar[int]
     DIRECT_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -241,6 +277,8 @@ class Request(_message.Message):
     SCAN_FIELD_NUMBER: _ClassVar[int]
     GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     GET_ROUTE_FIELD_NUMBER: _ClassVar[int]
+    MULTI_GET_FIELD_NUMBER: _ClassVar[int]
+    GET_USAGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     tag: int
     direct: bool
@@ -249,11 +287,13 @@ class Request(_message.Message):
     scan: ScanRequest
     get_timestamp: GetTimestampRequest
     get_route: GetRouteRequest
+    multi_get: MultiGetRequest
+    get_usage: GetUsageRequest
     principal: str
-    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., direct: bool = ..., write: _Optional[_Union[WriteRequest, _Mapping]] = ..., get: _Optional[_Union[GetRequest, _Mapping]] = ..., scan: _Optional[_Union[ScanRequest, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampRequest, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteRequest, _Mapping]] = ..., multi_get: _Optional[_Union[MultiGetRequest, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageRequest, _Mapping]] = ..., principal: _Optional[str] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp", "get_route")
+    __slots__ = ("tag", "error", "write", "get", "scan", "get_timestamp", "get_route", "get_usage")
     TAG_FIELD_NUMBER: _ClassVar[int]
     ERROR_FIELD_NUMBER: _ClassVar[int]
     WRITE_FIELD_NUMBER: _ClassVar[int]
@@ -261,6 +301,7 @@ class Response(_message.Message):
     SCAN_FIELD_NUMBER: _ClassVar[int]
     GET_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     GET_ROUTE_FIELD_NUMBER: _ClassVar[int]
+    GET_USAGE_FIELD_NUMBER: _ClassVar[int]
     tag: int
     error: Error
     write: WriteResponse
@@ -268,7 +309,8 @@ class Response(_message.Message):
     scan: ScanPage
     get_timestamp: GetTimestampResponse
     get_route: GetRouteResponse
-    def __init__(self, tag: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanPage, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampResponse, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteResponse, _Mapping]] = ...) -> None: ...
+    get_usage: GetUsageResponse
+    def __init__(self, tag: _Optional[int] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., write: _Optional[_Union[WriteResponse, _Mapping]] = ..., get: _Optional[_Union[GetResponse, _Mapping]] = ..., scan: _Optional[_Union[ScanPage, _Mapping]] = ..., get_timestamp: _Optional[_Union[GetTimestampResponse, _Mapping]] = ..., get_route: _Optional[_Union[GetRouteResponse, _Mapping]] = ..., get_usage: _Optional[_Union[GetUsageResponse, _Mapping]] = ...) -> None: ...
 
 class GetRouteRequest(_message.Message):
     __slots__ = ("key",)

@@ -1,0 +1,130 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// maxHeldMultiGetBytes limits Coordinator.multiGetBytes. Only a multi-get above maxSmallMultiGetBytes is refused for it.
+const maxHeldMultiGetBytes, maxSmallMultiGetBytes = 4 * pb.MaxMultiGetBytes, 32 << 10
+
+// sortedKeys is a keySet of distinct keys.
+type sortedKeys [][]byte
+
+// findIndexes returns the bounds of the keys in region.
+func (keys sortedKeys) findIndexes(region keyspan.Span) (start, end int) {
+	start, _ = slices.BinarySearchFunc(keys, region.Start, bytes.Compare)
+	return start, sort.Search(len(keys), func(index int) bool { return !region.EndsAfter(keys[index]) })
+}
+
+func (keys sortedKeys) findFirstKey(region keyspan.Span) (key []byte, isFound bool) {
+	if start, end := keys.findIndexes(region); start < end {
+		return keys[start], true
+	}
+	return nil, false
+}
+
+// multiGet joins the pages of the keys' shards, all at one timestamp.
+type multiGet struct {
+	job     *job
+	keys    sortedKeys
+	respond Responder
+	// pages holds the encoded rows of each page, at the index of its first requested key.
+	pages         [][]byte
+	readTimestamp uint64
+	rowCount      uint32
+	byteCount     int
+}
+
+func (job *job) serveMultiGet(request *pb.MultiGetRequest, respond Responder) {
+	keys := slices.Clone(request.Keys)
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	get := &multiGet{job: job, keys: keys, pages: make([][]byte, len(keys)), readTimestamp: request.ReadTimestamp}
+	get.respond = func(response *pb.Response) {
+		job.coordinator.multiGetBytes -= get.byteCount
+		get.pages = nil // Unanswered attempts still refer to get.
+		respond(response)
+	}
+	if hull := shard.GetKeyHull(keys); get.readTimestamp == 0 {
+		get.readLatest(hull)
+	} else {
+		get.readSpan(hull)
+	}
+}
+
+// readLatest lets a leader that holds all keys choose the timestamp. Otherwise it asks each leader first.
+func (get *multiGet) readLatest(hull keyspan.Span) {
+	call := get.job.newKeyCall(hull.Start, nil, nil)
+	call.buildRequest = func(segment routing.Segment) *coordinatorpb.ShardRequest {
+		if !segment.Span.ContainsSpan(hull) {
+			return nil
+		}
+		return &coordinatorpb.ShardRequest{Key: hull.Start, End: hull.End, Request: get.buildRequest(hull)}
+	}
+	call.done = func(response *coordinatorpb.ShardResponse) {
+		switch {
+		case response == nil:
+			get.job.coordinator.stats.MultiShardReadCount++
+			get.job.findReadTimestampOfKeys(get.keys, hull, get.respond, func(readTimestamp uint64) {
+				get.readTimestamp = readTimestamp
+				get.readSpan(hull)
+			})
+		case response.Error != nil:
+			get.respond(convertResponse(response))
+		default:
+			get.continueAfterPage(hull, response)
+		}
+	}
+	call.start()
+}
+
+func (get *multiGet) continueAfterPage(hull keyspan.Span, response *coordinatorpb.ShardResponse) {
+	if failure := get.addPage(hull, response); failure != nil {
+		get.respond(&pb.Response{Error: failure})
+	} else if remaining := response.Response.Scan.RemainingSpan; remaining != nil {
+		get.readSpan(remaining.GetKeySpan())
+	} else {
+		get.sendResponse()
+	}
+}
+
+func (get *multiGet) readSpan(span keyspan.Span) {
+	read := partitionedRead{job: get.job, keys: get.keys, buildRequest: get.buildRequest, addResult: get.addPage}
+	read.readSpan(span, get.respond, get.sendResponse)
+}
+
+func (get *multiGet) buildRequest(part keyspan.Span) *pb.Request {
+	start, end := get.keys.findIndexes(part)
+	return &pb.Request{Direct: true, MultiGet: &pb.MultiGetRequest{Keys: get.keys[start:end], ReadTimestamp: get.readTimestamp}}
+}
+
+func (get *multiGet) addPage(part keyspan.Span, response *coordinatorpb.ShardResponse) *pb.Error {
+	page := response.Response.Scan
+	start, _ := get.keys.findIndexes(part)
+	get.pages[start], get.readTimestamp = page.EncodedRows, page.ReadTimestamp
+	get.rowCount += page.RowCount
+	coordinator := get.job.coordinator
+	coordinator.multiGetBytes += len(page.EncodedRows)
+	if get.byteCount += len(page.EncodedRows); get.byteCount > pb.MaxMultiGetBytes {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			"the rows of keys have at least %d bytes, above the limit of %d; request fewer keys", get.byteCount, pb.MaxMultiGetBytes)
+	}
+	if get.byteCount > maxSmallMultiGetBytes && coordinator.multiGetBytes > maxHeldMultiGetBytes {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the multi-gets on node %d hold %d bytes, above the limit of %d",
+			coordinator.options.NodeID, coordinator.multiGetBytes, maxHeldMultiGetBytes)
+	}
+	return nil
+}
+
+func (get *multiGet) sendResponse() {
+	page := &pb.ScanPage{EncodedRows: bytes.Join(get.pages, nil), ReadTimestamp: get.readTimestamp, RowCount: get.rowCount}
+	get.respond(&pb.Response{Scan: page})
+}

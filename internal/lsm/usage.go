@@ -1,0 +1,82 @@
+package lsm
+
+import (
+	"math"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// These bound the work of EstimateUsage for each table and write buffer. See journal/multi-get-and-usage.md.
+const (
+	minUsageBlockCount, maxUsageBlockCount = 256, 2048
+	// exactLookupCount entries are all looked up. After each further such number, the sampling interval grows by one.
+	exactLookupCount = 512
+)
+
+// EstimateUsage estimates the number of current rows in span, and the size of their keys and values.
+// It reads a bounded sample of each table, and is exact if span holds few versions.
+func (view *View) EstimateUsage(span keyspan.Span) (rowCount, byteCount uint64, err error) {
+	sample, err := view.sampleUsage(span, minUsageBlockCount)
+	// If most versions are dead, the same precision needs a larger sample.
+	if err == nil && sample.hasSkippedBlocks && sample.rowCount < sample.entryCount/2 {
+		sample, err = view.sampleUsage(span, int(min(minUsageBlockCount*sample.entryCount/max(sample.rowCount, 1), maxUsageBlockCount)))
+	}
+	return uint64(math.Round(sample.rowCount)), uint64(math.Round(sample.byteCount)), err
+}
+
+type usageSample struct {
+	view       *View
+	span       keyspan.Span
+	tombstones tombstone.Cursor
+	phase      table.SamplePhase
+	// candidateCount is the number of entries of the current table or write buffer that may be rows.
+	candidateCount                  int
+	entryCount, rowCount, byteCount float64
+	hasSkippedBlocks                bool
+	err                             error
+}
+
+func (view *View) sampleUsage(span keyspan.Span, blockCount int) (*usageSample, error) {
+	sample := &usageSample{view: view, span: span, tombstones: view.tombstones.NewCursor(hlc.MaxTimestamp)}
+	for _, buffer := range view.buffers {
+		sample.candidateCount = 0
+		if buffer.sampleEntries(math.MaxInt, sample.addEntry); sample.err != nil {
+			return sample, sample.err
+		}
+	}
+	for _, live := range view.tables {
+		sample.candidateCount = 0
+		if err := live.file.Table.SampleEntries([]keyspan.Span{span}, blockCount, sample.addEntry); err != nil {
+			return sample, err
+		} else if sample.err != nil {
+			return sample, sample.err
+		}
+	}
+	return sample, nil
+}
+
+func (sample *usageSample) addEntry(entry *table.Entry, weight float64) bool {
+	sample.hasSkippedBlocks = sample.hasSkippedBlocks || weight > 1
+	if !sample.span.ContainsKey(entry.Key) {
+		return true
+	}
+	if sample.entryCount += weight; entry.IsDelete || sample.tombstones.IsHidden(entry.Key, entry.Timestamp) {
+		return true
+	}
+	// A large entry is sampled more often, because a few of them can be most of the bytes.
+	const typicalEntryBytes = 1 << 10
+	entryBytes := len(entry.Key) + len(entry.Value)
+	interval := 1 + sample.candidateCount/exactLookupCount/(1+entryBytes/typicalEntryBytes)
+	if sample.candidateCount++; sample.phase.ChooseIndex(interval) != 0 {
+		return true
+	}
+	var newest table.Entry
+	if newest, sample.err = sample.view.findVersion(entry.Key, hlc.MaxTimestamp); entry.CompareVersions(&newest) == 0 {
+		sample.rowCount += weight * float64(interval)
+		sample.byteCount += weight * float64(interval) * float64(entryBytes)
+	}
+	return sample.err == nil
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// maxUsageEstimateCount bounds the wait of the size checks of purges, which use the same workers.
+const maxUsageEstimateCount = 16
+
+// serveUsage estimates span once target, as its leader, has applied every acknowledged write.
+func (store *Store) serveUsage(target *replica.Replica, span keyspan.Span, respond Responder) {
+	target.WaitUntilReadable(&span, 0, func(failure *pb.Error) {
+		if failure == nil && store.usageEstimateCount == maxUsageEstimateCount {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d usage estimates in progress",
+				store.options.NodeID, maxUsageEstimateCount)
+		}
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		store.usageEstimateCount++
+		tree := target.GetMachine().GetTree()
+		store.options.Executor.Submit(env.TaskInspect, func() {
+			response := estimateUsage(tree, span)
+			store.options.Loop.Post(func() {
+				store.usageEstimateCount--
+				respond(response)
+			})
+		})
+	})
+}
+
+func estimateUsage(tree *lsm.Tree, span keyspan.Span) *pb.Response {
+	view := tree.AcquireView()
+	if view == nil {
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of %s was closed", span)}
+	}
+	defer view.Release()
+	if !view.GetSpan().ContainsSpan(span) {
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split and does not hold all of %s", span)}
+	}
+	rowCount, byteCount, err := view.EstimateUsage(span)
+	if err != nil {
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "estimate the usage of %s: %v", span, err)}
+	}
+	return &pb.Response{GetUsage: &pb.GetUsageResponse{RowCount: rowCount, ByteCount: byteCount}}
+}
