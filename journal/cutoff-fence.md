@@ -47,6 +47,7 @@ duration, and doubles with each term that committed nothing. Otherwise a stream 
 A voter could report the floor, lose its disk, and rejoin through a leader that lacks the floor, all within one poll. The rejoin is
 committed by a quorum of the others, so a member of Q has either passed on the floor or reports the rejoin. Reports have a checksum of the
 logged rejoins, and an unknown one restarts the poll. `TestCutoffPollsAVoterAgainAfterItsRejoin` fails without that.
+A sum of timestamps was not enough: on a shard ahead of the clocks, a discarded rejoin and the next leader's had the same one.
 
 The 250 ms limit is measured by the caller's monotonic clock. If the caller itself is frozen, so is its call.
 

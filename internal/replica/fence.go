@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // floorQueryTimeout is the least time that a leader, or an election, gets to answer QueryLeaderFloor.
@@ -18,6 +20,8 @@ type fenceState struct {
 	queryTerm    uint64
 	queriedFloor hlc.Timestamp
 	queryTime    time.Duration
+	// rejoinIndex and rejoinTerm identify the last entry with a rejoin that the replica has logged.
+	rejoinIndex, rejoinTerm uint64
 }
 
 // recordLeaderFloor notes that the leader of term has logged timestamp, or has it as its floor.
@@ -25,6 +29,18 @@ func (fence *fenceState) recordLeaderFloor(term uint64, timestamp hlc.Timestamp)
 	if term > fence.leaderTerm || term == fence.leaderTerm && timestamp > fence.leaderFloor {
 		fence.leaderTerm, fence.leaderFloor = term, timestamp
 	}
+}
+
+// computeRejoinChecksum sums the timestamps of the applied rejoins, which each later one exceeds. Two leaders can
+// give uncommitted rejoins one timestamp, so an unapplied rejoin counts by a hash of its position.
+func (fence *fenceState) computeRejoinChecksum(applied *shard.State) (checksum uint64) {
+	if fence.rejoinIndex > applied.AppliedIndex {
+		checksum = rand.NewPCG(fence.rejoinTerm, fence.rejoinIndex).Uint64()
+	}
+	for _, record := range applied.Rejoins {
+		checksum += record.Timestamp
+	}
+	return checksum
 }
 
 // VoterStatus is what a replica contributes to a cutoff.
@@ -59,9 +75,7 @@ func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
 		IsVoter:        replica.state.Descriptor.FindReplica(replica.host.Node).IsVoter(),
 	}
 	status.LastIndex, status.LastTerm = replica.raft.GetLastIndex(), replica.raft.GetLastTerm()
-	for _, record := range replica.loggedRejoins {
-		status.RejoinChecksum += record.Timestamp
-	}
+	status.RejoinChecksum = replica.fence.computeRejoinChecksum(replica.state)
 	if status.CoversChildren {
 		status.MinGeneration = max(status.MinGeneration-1, generation)
 	}

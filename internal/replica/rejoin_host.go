@@ -266,6 +266,7 @@ func (proposer *proposer) proposeRejoinOfAll() {
 }
 
 func (driver *rejoinDriver) recordRejoins(entry raft.Entry) error {
+	driver.replica.fence.rejoinIndex, driver.replica.fence.rejoinTerm = entry.Index, entry.Term
 	header, commands, err := shard.DecodeEntry(entry)
 	for offset, command := range commands {
 		if logged := command.GetRejoin(); logged != nil {

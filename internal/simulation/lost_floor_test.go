@@ -175,3 +175,28 @@ func TestSilentLeaderDoesNotLowerACutoffBelowAWriteOfAnotherShard(t *testing.T) 
 		require.GreaterOrEqual(scenario.t, scenario.requireCutoff(scenario.machines[5]), commit)
 	})
 }
+
+// On a shard that is ahead of the clocks, two leaders give their next rejoins the same timestamp.
+func TestRejoinsOfDifferentLeadersHaveDifferentChecksums(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		scenario.advanceShard(makeKey(1), hlc.FromTime(scenario.world.GetWallTime().Add(time.Minute)))
+		scenario.runFor(time.Second)
+		restarted := scenario.machines[4]
+		logRejoin := func(leader *machine) uint64 {
+			scenario.filterFirstShard(func(message *replica.Message, _ []byte) bool { return len(message.Raft.Entries) == 0 })
+			defer scenario.world.SetFilter(nil)
+			leading := leader.findReplica(firstShard)
+			lastIndex := leading.Inspect().LastIndex
+			restarted.powerOff(time.Millisecond)
+			scenario.requireCondition(func() bool { return leading.Inspect().LastIndex > lastIndex })
+			status, _ := leading.GetVoterStatus()
+			leader.kill(forever)
+			restarted.kill(forever)
+			return status.RejoinChecksum
+		}
+		scenario.transferLeader(firstShard, scenario.machines[0])
+		discardedChecksum := logRejoin(scenario.machines[0])
+		scenario.runFor(time.Second)
+		require.NotEqual(scenario.t, discardedChecksum, logRejoin(scenario.listVoters()[0]))
+	})
+}
