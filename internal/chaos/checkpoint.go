@@ -112,7 +112,7 @@ func (harness *Harness) runTaskUntilCrash(task storageTask, victim *local.Node) 
 func (harness *Harness) leaveBehindLog(victim *local.Node) {
 	harness.KillNodes(victim)
 	survivor := harness.ListOtherNodes(victim)[0]
-	// The log is truncated at 48 MiB even if a follower lags.
+	// The log is truncated at 24 MiB even if a follower lags.
 	harness.waitForCounter(survivor, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", survivor)+64<<20)
 }
 

@@ -16,6 +16,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/server"
 	"github.com/wilvane/tidemark/internal/workload"
 )
 
@@ -135,7 +136,7 @@ func (run *promotion) startCluster(harness *Harness) (bufferBudgetBytes int) {
 		}
 		return run.leader
 	})
-	bufferBudgetBytes = int(config.NodeMemoryBytes / 4)
+	bufferBudgetBytes = int(server.GetStoreMemoryBytes(config.NodeMemoryBytes) / 4)
 	run.keyCount = 2 * bufferBudgetBytes / promotionValueBytes / run.shardCount
 	return bufferBudgetBytes
 }

@@ -88,16 +88,6 @@ type Server struct {
 // minHugePageMemoryBytes keeps small nodes on small pages, with which an idle heap takes less memory.
 const minHugePageMemoryBytes = 1 << 30
 
-// getRuntimeLimit returns the Go memory limit of a node. The resident part of the executable is outside
-// that limit, and the heap passes it by what is allocated during a collection.
-func getRuntimeLimit(memoryBytes int64) int64 {
-	const executableBytes, smallNodeBytes, maxHeadroomBytes = 24 << 20, 128 << 20, 256 << 20
-	if memoryBytes <= smallNodeBytes { // A lower limit would approach the sum of the budgets.
-		return memoryBytes - memoryBytes*executableBytes/smallNodeBytes
-	}
-	return memoryBytes - executableBytes - min((memoryBytes-smallNodeBytes)/12, maxHeadroomBytes)
-}
-
 // Run serves until ctx ends, and then drains the node. It returns early if the node fails.
 // config is valid.
 func Run(ctx context.Context, config Config) error {
@@ -268,8 +258,9 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 	}
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
-		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory, MemoryBytes: config.MemoryBytes,
-		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
+		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory,
+		MemoryBytes: GetStoreMemoryBytes(config.MemoryBytes),
+		History:     config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: server.failNode,
