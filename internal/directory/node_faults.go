@@ -1,12 +1,12 @@
 package directory
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
+	"github.com/wilvane/tidemark/internal/placement"
 )
 
 // recoveryDivisor is the ratio of the repair delay to the time without a fault that ends a node's faultPeriod.
@@ -34,22 +34,27 @@ func (service *service) observeFaults(state *nodeState, summary *directorypb.Nod
 }
 
 // needsReplacement reports whether a node has been unreachable, degraded or restarting for the repair delay. A node
-// that has lost its copysets does not get another delay from a new service.
+// that has lost its copysets does not get another delay from a new service. One that still reports is replaced
+// only if five healthy nodes remain.
 func (service *service) needsReplacement(id identity.NodeID, hasLostCopysets bool) bool {
 	state, now, delay := service.nodes[id], service.options.Loop.GetMonotonicTime(), service.options.Tuning.RepairDelay
 	if service.getSummary(id) == nil && (now-state.reportTime > delay || hasLostCopysets) {
 		return true
 	}
 	duration := state.faults.lastTime - state.faults.firstTime
-	if now >= state.faults.endTime || duration <= delay && (duration == 0 || !hasLostCopysets) {
+	isRecurring := hasLostCopysets && duration > 0 && now-state.faults.lastTime < liveness.Probation
+	if now >= state.faults.endTime || duration <= delay && !isRecurring {
 		return false
 	}
-	if state.faults.hasRestarted && !state.summary.IsDegraded {
-		return true
+	otherCount, hasHealthyNeighbor := 0, false
+	for _, other := range service.catalog.nodeIDs {
+		record, faults := service.catalog.getNode(other), service.nodes[other].faults
+		isFaulty := now < faults.endTime && faults.lastTime > faults.firstTime
+		if other != id && IsActive(record) && service.getSummary(other) != nil && !isFaulty {
+			otherCount++
+			hasHealthyNeighbor = hasHealthyNeighbor || record.Zone == service.catalog.getNode(id).Zone
+		}
 	}
 	// A zone whose nodes are all slow is distant, and its replicas still protect against the loss of another.
-	zone := service.catalog.getNode(id).Zone
-	return slices.ContainsFunc(service.catalog.nodeIDs, func(other identity.NodeID) bool {
-		return other != id && service.getSummary(other).GetCanLead() && service.catalog.getNode(other).Zone == zone
-	})
+	return otherCount >= placement.ReplicationFactor && (hasHealthyNeighbor || state.faults.hasRestarted && !state.summary.IsDegraded)
 }

@@ -102,3 +102,12 @@ func TestLeadershipsSpreadSoonAfterAWholeClusterRestarts(t *testing.T) {
 		return !slices.ContainsFunc(cluster.nodes, func(target *testNode) bool { return target.countLeaderships() < 7 })
 	}))
 }
+
+func TestDegradedNodeReplacesADeadOneIfNoOtherCan(t *testing.T) {
+	cluster, target := newRepairingCluster(t, 7)
+	cluster.delayMessages(target)
+	cluster.waitUntil("the node has no replica", 4*shortRepairDelay, func() bool { return !cluster.hasReplicas(target) })
+	dead := []*testNode{cluster.nodes[2], cluster.nodes[2+zoneCount]}
+	cluster.killNodes(dead...)
+	cluster.waitUntil("the dead nodes have no replica", 4*shortRepairDelay, func() bool { return !slices.ContainsFunc(dead, cluster.hasReplicas) })
+}
