@@ -103,11 +103,16 @@ func TestLeadershipsSpreadSoonAfterAWholeClusterRestarts(t *testing.T) {
 	}))
 }
 
-func TestDegradedNodeReplacesADeadOneIfNoOtherCan(t *testing.T) {
-	cluster, target := newRepairingCluster(t, 7)
-	cluster.delayMessages(target)
-	cluster.waitUntil("the node has no replica", 4*shortRepairDelay, func() bool { return !cluster.hasReplicas(target) })
-	dead := []*testNode{cluster.nodes[2], cluster.nodes[2+zoneCount]}
-	cluster.killNodes(dead...)
-	cluster.waitUntil("the dead nodes have no replica", 4*shortRepairDelay, func() bool { return !slices.ContainsFunc(dead, cluster.hasReplicas) })
+func TestRestartingNodeReplacesADeadOneIfNoOtherCan(t *testing.T) {
+	cluster, target := newRepairingCluster(t, 6)
+	restartUntilEmpty := func(emptied *testNode) {
+		for elapsed := time.Duration(0); cluster.hasReplicas(emptied); elapsed += 5 * time.Second {
+			require.Less(t, elapsed, 4*shortRepairDelay, "node %d", emptied.id)
+			cluster.restartNodes(target)
+			cluster.world.RunFor(5 * time.Second)
+		}
+	}
+	restartUntilEmpty(target)
+	cluster.killNodes(cluster.nodes[2])
+	restartUntilEmpty(cluster.nodes[2])
 }
