@@ -48,6 +48,7 @@ func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome,
 	if failure := machine.failure.Load(); failure != nil {
 		return Outcome{}, *failure
 	}
+	machine.prefetchState(entries)
 	machine.tree.SetExpectsReads(needsResults) // Only a leader needs results, and it serves the reads.
 	var outcome Outcome
 	scratch := scratchBuffers.Get().(*[]byte)
@@ -105,6 +106,9 @@ func (machine *Machine) advancePosition(entry raft.Entry, header EntryHeader) er
 func (machine *Machine) applyCommands(header EntryHeader, commands []byte, results []Result, outcome *Outcome) error {
 	var decoder *commandDecoder
 	for index := range header.CommandCount {
+		if index%maxPrefetchedCommandCount == 0 {
+			machine.results.prefetchClients(commands)
+		}
 		encoding, body, rest, err := cutCommand(commands)
 		if err != nil {
 			return err
