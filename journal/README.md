@@ -17,6 +17,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Receipts, names and limits without the directory on the data path](purge-receipts.md)
 - [Named purges and request identity](named-purges.md)
 - [The size of a purge](purge-size-estimates.md)
+- [Multi-get, counts and usage](multi-get-and-usage.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
 - [Searching and expiring many receipts](receipt-search.md)
