@@ -177,7 +177,8 @@ func (connection *framedConnection) processInput(input []byte, remainingCount *i
 			}
 		default:
 			count := min(cap(connection.message)-len(connection.message), len(input))
-			if connection.message, input = append(connection.message, input[:count]...), input[count:]; len(connection.message) == cap(connection.message) {
+			connection.message, input = append(connection.message, input[:count]...), input[count:]
+			if len(connection.message) == cap(connection.message) {
 				connection.finishMessage()
 			}
 		}
@@ -229,6 +230,7 @@ func (connection *framedConnection) startRequest() error {
 	}
 	if connection.requests = rest; len(rest) == 0 {
 		connection.requests = nil
+		connection.releaseInput()
 	}
 	if message == nil {
 		return err

@@ -151,7 +151,7 @@ func TestStalledFramedMessageLosesItsSlotToAWaitingOne(t *testing.T) {
 
 	other, err := connect()
 	require.NoError(t, err)
-	require.NoError(t, other.SetDeadline(time.Now().Add(2*largeReceiveTimeout))) // The timeout of the stalled message is longer.
+	require.NoError(t, other.SetDeadline(time.Now().Add(2*largeReceiveTimeout))) // The stalled message has longer.
 	require.NoError(t, exchangeWrite(other, pb.MaxValueBytes))
 	_, err = stalled.ReadLength()
 	require.Error(t, err)

@@ -78,6 +78,10 @@ type Server struct {
 	grpcServer   *grpc.Server
 	framedServer *framedServer
 
+	// waitingScanBudget is the part of requestBudget for scans that wait for credit. retainedInputBudget
+	// holds the large messages of streams whose credit ended within them.
+	waitingScanBudget, retainedInputBudget byteBudget
+
 	requestBudget, largeRequestBudget byteBudget
 	responseBudget                    responseBudget
 	inbound                           *inboundBudget
@@ -137,6 +141,7 @@ func Run(ctx context.Context, config Config) error {
 func (server *Server) setBudgets(budgetBytes int64) {
 	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
 	server.largeRequestBudget.limitBytes = max(budgetBytes/2, 1)
+	server.waitingScanBudget.limitBytes, server.retainedInputBudget.limitBytes = budgetBytes/4, budgetBytes
 	server.inbound = newInboundBudget(budgetBytes)
 }
 

@@ -31,6 +31,8 @@ type clientStream struct {
 	account     responseAccount
 	needsCredit atomic.Bool
 	scans       scanQueue
+	// retainedBytes is the stream's part of retainedInputBudget.
+	retainedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// batches wait to be sent.
@@ -63,13 +65,14 @@ func (stream *clientStream) initialize(server *Server, caller Caller, transport 
 // postRequests admits the requests of an encoded batch while the stream has credit, and returns the rest.
 // It may wait for memory, so the loop must not call it.
 func (stream *clientStream) postRequests(batch []byte) (rest []byte, err error) {
-	deadline := stream.server.getUptime() + maxBudgetWait
+	deadline, messageBytes := stream.server.getUptime()+maxBudgetWait, len(batch)
 	for len(batch) > 0 && err == nil && !stream.isClosed.Load() {
 		if !stream.hasCredit() {
-			return batch, nil
+			return batch, stream.retainInput(messageBytes)
 		}
 		batch, err = stream.admitRequests(batch, deadline)
 	}
+	stream.releaseInput()
 	return nil, err
 }
 
@@ -135,8 +138,7 @@ func (stream *clientStream) admitMessage(message []byte, startTime, deadline tim
 func (call *streamCall) start() {
 	stream := call.stream
 	if stream.server.loop.CountRequest(); isLongScan(call.request) {
-		stream.scans.waiting = append(stream.scans.waiting, call)
-		stream.startScans()
+		stream.queueScan(call)
 	} else {
 		call.serveRequest()
 	}
@@ -189,6 +191,7 @@ func (stream *clientStream) discardResponses() {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.isClosed.Store(true)
+	stream.releaseInput()
 	for _, batch := range stream.batches {
 		stream.releaseBytes(batch.byteCount)
 	}

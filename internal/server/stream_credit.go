@@ -3,6 +3,9 @@ package server
 import (
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 )
@@ -37,7 +40,9 @@ func isLongScan(request *pb.Request) bool {
 
 // getCreditBytes is safe for concurrent use.
 func (stream *clientStream) getCreditBytes() int64 {
-	return min(maxCreditBytes, stream.server.responseBudget.limitBytes/4+1) - stream.account.unsentBytes.Load()
+	budget := &stream.server.responseBudget
+	freeBytes := max(budget.limitBytes-budget.usedBytes.Load(), smallBacklogBytes)
+	return min(maxCreditBytes, budget.limitBytes/4+1, freeBytes) - stream.account.unsentBytes.Load()
 }
 
 // hasCredit reports whether the stream takes requests. Otherwise a call of resumeWork follows. It is safe for concurrent use.
@@ -62,6 +67,41 @@ func (stream *clientStream) resumeWork() {
 	stream.startScans()
 }
 
+// retainInput charges a message whose remaining requests wait for credit, once. The stream ends if it fails.
+func (stream *clientStream) retainInput(messageBytes int) error {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if messageBytes <= minUnmeteredBytes || stream.retainedBytes.Load() > 0 || stream.isClosed.Load() {
+		return nil
+	}
+	if budget := &stream.server.retainedInputBudget; !budget.tryAcquire(int64(messageBytes)) {
+		// This is no refusal: earlier requests of the stream may have been applied.
+		return status.Errorf(codes.Unknown, "the requests behind unread responses reach the limit of %d bytes", budget.limitBytes)
+	}
+	stream.retainedBytes.Store(int64(messageBytes))
+	return nil
+}
+
+func (stream *clientStream) releaseInput() {
+	if stream.retainedBytes.Load() > 0 {
+		stream.server.retainedInputBudget.release(stream.retainedBytes.Swap(0))
+	}
+}
+
+// queueScan runs on the loop.
+func (stream *clientStream) queueScan(call *streamCall) {
+	switch budget := &stream.server.waitingScanBudget; {
+	case len(stream.scans.waiting) == 0 && !stream.isClosed.Load() && stream.acquireScanCredit(call):
+		call.serveRequest()
+	case budget.tryAcquire(call.chargedBytes):
+		stream.scans.waiting = append(stream.scans.waiting, call)
+		stream.startScans()
+	default:
+		call.queueResponse(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the scans that wait for their clients to read reach this node's limit of %d bytes", budget.limitBytes)})
+	}
+}
+
 // startScans runs on the loop.
 func (stream *clientStream) startScans() {
 	scans := &stream.scans
@@ -73,6 +113,7 @@ func (stream *clientStream) startScans() {
 			}
 		}
 		scans.waiting[0], scans.waiting = nil, scans.waiting[1:]
+		stream.server.waitingScanBudget.release(call.chargedBytes)
 		scans.cancelTimer()
 		if stream.isClosed.Load() {
 			call.queueResponse(&pb.Response{})

@@ -11,14 +11,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/framed"
 )
 
 func newScanBatch(count int) *pb.RequestBatch {
-	batch := &pb.RequestBatch{}
+	batch, span := &pb.RequestBatch{}, &pb.Span{Start: []byte("a"), End: []byte("b")}
 	for tag := range uint64(count) {
-		batch.Requests = append(batch.Requests, &pb.Request{Tag: tag, Scan: &pb.ScanRequest{Span: &pb.Span{Start: []byte("a"), End: []byte("b")}}})
+		batch.Requests = append(batch.Requests, &pb.Request{Tag: tag, Scan: &pb.ScanRequest{Span: span}})
 	}
 	return batch
 }
@@ -137,4 +139,41 @@ func TestFramedConnectionEchoesValuesOfEverySizeUntilItsInputEnds(t *testing.T) 
 			requireEmptyBudgets(t, server)
 		})
 	}
+}
+
+func TestWaitingScansLeaveTheRequestBudgetToOthers(t *testing.T) {
+	const budgetBytes = 16 << 20
+	server, _ := startStreamServer(t, budgetBytes, func(*pb.Request, func(*pb.Response)) {})
+	stream := &grpcStream{}
+	stream.initialize(server, Caller{}, stream)
+	encoded, err := newScanBatch(1).Requests[0].MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, server.loop.Call(func() {
+		for range budgetBytes / requestOverheadBytes {
+			if call, _ := stream.admitMessage(encoded, 0, 0); call != nil {
+				call.start()
+			}
+		}
+	}))
+	require.InDelta(t, budgetBytes/4, server.requestBudget.usedBytes.Load(), budgetBytes/16)
+}
+
+func TestStreamsWithoutCreditRetainBoundedInput(t *testing.T) {
+	const budgetBytes, connectionCount = 4 << 20, 8
+	server, connect := startFramedServer(t, budgetBytes, false, nil)
+	emptyRequests := bytes.Repeat([]byte{1<<3 | 2, 0}, budgetBytes/2)
+	var connections []*framed.Connection
+	for range connectionCount {
+		connections = append(connections, connect())
+		require.NoError(t, connections[len(connections)-1].SendMessage(mem.BufferSlice{mem.SliceBuffer(emptyRequests)}))
+	}
+	require.Eventually(t, func() bool {
+		server.responseBudget.mutex.Lock()
+		defer server.responseBudget.mutex.Unlock()
+		return len(server.responseBudget.connections) == 1
+	}, 30*time.Second, time.Millisecond)
+	for _, connection := range connections {
+		require.NoError(t, connection.Close())
+	}
+	requireEmptyBudgets(t, server)
 }

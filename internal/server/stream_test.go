@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,7 +83,10 @@ func countCodes(codes map[uint64]pb.ErrorCode) map[pb.ErrorCode]int {
 
 func requireEmptyBudgets(t *testing.T, server *Server) {
 	require.Eventually(t, func() bool {
-		return server.requestBudget.usedBytes.Load() == 0 && server.responseBudget.usedBytes.Load() == 0 && server.largeRequestBudget.usedBytes.Load() == 0
+		return !slices.ContainsFunc([]*byteBudget{
+			&server.requestBudget, &server.largeRequestBudget, &server.waitingScanBudget, &server.retainedInputBudget,
+			&server.responseBudget.byteBudget,
+		}, func(budget *byteBudget) bool { return budget.usedBytes.Load() != 0 })
 	}, time.Minute, time.Millisecond)
 }
 

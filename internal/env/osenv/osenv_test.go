@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
 	"github.com/wilvane/tidemark/internal/env"
 )
 
@@ -84,4 +86,19 @@ func TestBlockedClassDelaysNoOther(t *testing.T) {
 	for range taskCount {
 		require.Equal(t, env.TaskBackground, <-results)
 	}
+}
+
+func TestEventIsDroppedIfItsInterestEndsEarlierInTheCycle(t *testing.T) {
+	loop, err := NewLoop()
+	require.NoError(t, err)
+	defer loop.poller.close()
+	readable, err := unix.Eventfd(1, unix.EFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(readable)
+	watch, err := loop.Watch(readable, func(isReadable, _ bool) { require.False(t, isReadable) })
+	require.NoError(t, err)
+	loop.poller.collectEvents(0)
+	require.Len(t, loop.poller.events, 1)
+	loop.Post(func() { require.NoError(t, watch.SetReadInterest(false)) })
+	loop.runCycle()
 }

@@ -190,7 +190,8 @@ func (poller *poller) collectEvents(timeout time.Duration) {
 func (poller *poller) dispatchEvents() {
 	for _, event := range poller.events {
 		if watch := poller.watches[event.Fd]; watch != nil {
-			watch.onReady(event.Events&^unix.EPOLLOUT != 0, event.Events&unix.EPOLLOUT != 0)
+			events := event.Events & (watch.events | unix.EPOLLERR | unix.EPOLLHUP) // The interest may have changed since.
+			watch.onReady(events&^unix.EPOLLOUT != 0, events&unix.EPOLLOUT != 0)
 		}
 	}
 }
