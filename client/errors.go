@@ -19,6 +19,8 @@ var (
 	ErrInvalidArgument = errors.New("invalid argument")
 	// ErrPreconditionFailed means that the batch's precondition did not hold.
 	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrSealed means that the batch puts a key of a sealed span.
+	ErrSealed = errors.New("sealed")
 	// ErrBelowGCThreshold means that the read timestamp is older than the retained history.
 	ErrBelowGCThreshold = errors.New("read timestamp below the GC threshold")
 	// ErrUnavailable means that no replica served the call before it ended.
@@ -41,6 +43,7 @@ var errorKinds = map[pb.ErrorCode]error{
 	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:    ErrInvalidArgument,
 	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:     ErrOutcomeUnknown,
 	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: ErrPreconditionFailed,
+	pb.ErrorCode_ERROR_CODE_SEALED:              ErrSealed,
 	pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  ErrBelowGCThreshold,
 	pb.ErrorCode_ERROR_CODE_UNAVAILABLE:         ErrUnavailable,
 	pb.ErrorCode_ERROR_CODE_ABORTED:             ErrUnavailable,

@@ -50,7 +50,7 @@ func (client *Client) CheckPurge(ctx context.Context, batch *Batch) (*pb.CheckPu
 	if failure := pb.ValidateStrings(request); failure != nil {
 		return nil, convertError(failure, nil)
 	}
-	if batch.cutoff == 0 {
+	if batch.cutoff == 0 && !batch.purge.GetSeal() {
 		cutoff, err := waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, request.Spans, done) })
 		if err != nil {
 			return nil, err

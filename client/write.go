@@ -88,7 +88,7 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 			PurgeID: strings.Clone(result.PurgeId), AlreadyRun: result.AlreadyRun,
 		}, nil)
 	}
-	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
+	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 || batch.purge.GetSeal() {
 		call.dispatch()
 		return
 	}

@@ -51,6 +51,8 @@ const (
 	// The default cutoff was not fixed in time. Do not retry automatically: a new call has a later
 	// cutoff, which covers the writes that were sent meanwhile.
 	ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT ErrorCode = 14
+	// The write puts a sealed key. No attempt with this ID will apply.
+	ErrorCode_ERROR_CODE_SEALED ErrorCode = 15
 )
 
 // Enum value maps for ErrorCode.
@@ -71,6 +73,7 @@ var (
 		12: "ERROR_CODE_DISK_FULL",
 		13: "ERROR_CODE_PERMISSION_DENIED",
 		14: "ERROR_CODE_CUTOFF_TIMEOUT",
+		15: "ERROR_CODE_SEALED",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -88,6 +91,7 @@ var (
 		"ERROR_CODE_DISK_FULL":           12,
 		"ERROR_CODE_PERMISSION_DENIED":   13,
 		"ERROR_CODE_CUTOFF_TIMEOUT":      14,
+		"ERROR_CODE_SEALED":              15,
 	}
 )
 
@@ -627,8 +631,11 @@ type PurgeOptions struct {
 	// For a named write: how the caller chose the cutoff, such as "default" or "--written-before 2160h0m0s".
 	// A rerun that has another one, and another cutoff, is refused.
 	CutoffArgument string `protobuf:"bytes,10,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Seals the spans, and only then fixes the cutoff, so that they stay empty until Purges.RemoveSeal. It needs the
+	// seal permission. The write must have only range deletes, and no cutoff. After a failure, the spans may be sealed.
+	Seal          bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeOptions) Reset() {
@@ -701,6 +708,13 @@ func (x *PurgeOptions) GetCutoffArgument() string {
 		return x.CutoffArgument
 	}
 	return ""
+}
+
+func (x *PurgeOptions) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -2399,7 +2413,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xef\x01\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\x83\x02\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2408,7 +2422,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x1acutoff_timeout_nanoseconds\x18\b \x01(\x04R\x18cutoffTimeoutNanoseconds\x12%\n" +
 	"\x0erequires_claim\x18\t \x01(\bR\rrequiresClaim\x12'\n" +
 	"\x0fcutoff_argument\x18\n" +
-	" \x01(\tR\x0ecutoffArgument\"\x8e\x01\n" +
+	" \x01(\tR\x0ecutoffArgument\x12\x12\n" +
+	"\x04seal\x18\v \x01(\bR\x04seal\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
@@ -2529,7 +2544,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xc9\x03\n" +
+	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xe0\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -2546,7 +2561,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x13ERROR_CODE_CONFLICT\x10\v\x12\x18\n" +
 	"\x14ERROR_CODE_DISK_FULL\x10\f\x12 \n" +
 	"\x1cERROR_CODE_PERMISSION_DENIED\x10\r\x12\x1d\n" +
-	"\x19ERROR_CODE_CUTOFF_TIMEOUT\x10\x0e*u\n" +
+	"\x19ERROR_CODE_CUTOFF_TIMEOUT\x10\x0e\x12\x15\n" +
+	"\x11ERROR_CODE_SEALED\x10\x0f*u\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +

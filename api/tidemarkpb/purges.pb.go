@@ -531,7 +531,7 @@ func (x *ListPurgesResponse) GetExpiredThrough() uint64 {
 type CheckPurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Zero only with purge.requires_claim.
+	// Zero only with purge.requires_claim, and always with purge.seal.
 	Cutoff        uint64        `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	Purge         *PurgeOptions `protobuf:"bytes,3,opt,name=purge,proto3" json:"purge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -936,6 +936,203 @@ func (x *ReleaseHoldRequest) GetName() string {
 	return ""
 }
 
+type SealRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The same in every attempt of a call. Once one has succeeded, no other changes anything.
+	// Without it, an attempt that got no response may take effect after a later call.
+	Id            *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRequest) Reset() {
+	*x = SealRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRequest) ProtoMessage() {}
+
+func (x *SealRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
+func (*SealRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SealRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SealRequest) GetId() *RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type SealResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// After CreateSeal, no put in the span commits above this timestamp until it is unsealed.
+	Timestamp     uint64 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealResponse) Reset() {
+	*x = SealResponse{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealResponse) ProtoMessage() {}
+
+func (x *SealResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
+func (*SealResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SealResponse) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type ListSealsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSealsRequest) Reset() {
+	*x = ListSealsRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSealsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSealsRequest) ProtoMessage() {}
+
+func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSealsRequest.ProtoReflect.Descriptor instead.
+func (*ListSealsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ListSealsRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+type ListSealsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order, clipped to the request's span. The last may continue as the first of the next page.
+	Seals []*Span `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
+	// The part of the span that this page, which may be empty, did not read. Unset after the last page.
+	RemainingSpan *Span `protobuf:"bytes,2,opt,name=remaining_span,json=remainingSpan,proto3" json:"remaining_span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSealsResponse) Reset() {
+	*x = ListSealsResponse{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSealsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSealsResponse) ProtoMessage() {}
+
+func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSealsResponse.ProtoReflect.Descriptor instead.
+func (*ListSealsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ListSealsResponse) GetSeals() []*Span {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
+func (x *ListSealsResponse) GetRemainingSpan() *Span {
+	if x != nil {
+		return x.RemainingSpan
+	}
+	return nil
+}
+
 // GCHold is a Hold without its span.
 type GCHold struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -950,7 +1147,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1159,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1172,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GCHold) GetId() string {
@@ -1024,7 +1221,7 @@ type PurgeSettings struct {
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1233,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1246,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -1102,7 +1299,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1311,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1324,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -1147,7 +1344,7 @@ type ChangePurgeSettingsRequest struct {
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1356,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1369,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -1278,7 +1475,17 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"(\n" +
 	"\x12ReleaseHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x87\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\\\n" +
+	"\vSealRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12&\n" +
+	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\",\n" +
+	"\fSealResponse\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"9\n" +
+	"\x10ListSealsRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"v\n" +
+	"\x11ListSealsResponse\x12'\n" +
+	"\x05seals\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x128\n" +
+	"\x0eremaining_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\rremainingSpan\"\x87\x01\n" +
 	"\x06GCHold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x121\n" +
@@ -1311,7 +1518,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
-	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xdc\x04\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xae\x06\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +
@@ -1323,7 +1530,12 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
 	"CreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n" +
 	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12A\n" +
-	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.HoldB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12A\n" +
+	"\n" +
+	"CreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n" +
+	"\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12A\n" +
+	"\n" +
+	"RemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_purges_proto_rawDescOnce sync.Once
@@ -1338,7 +1550,7 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
 	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
@@ -1354,47 +1566,63 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*ListHoldsRequest)(nil),           // 11: tidemark.v1.ListHoldsRequest
 	(*ListHoldsResponse)(nil),          // 12: tidemark.v1.ListHoldsResponse
 	(*ReleaseHoldRequest)(nil),         // 13: tidemark.v1.ReleaseHoldRequest
-	(*GCHold)(nil),                     // 14: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 15: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 16: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 17: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 18: tidemark.v1.Span
-	(*PurgeOptions)(nil),               // 19: tidemark.v1.PurgeOptions
+	(*SealRequest)(nil),                // 14: tidemark.v1.SealRequest
+	(*SealResponse)(nil),               // 15: tidemark.v1.SealResponse
+	(*ListSealsRequest)(nil),           // 16: tidemark.v1.ListSealsRequest
+	(*ListSealsResponse)(nil),          // 17: tidemark.v1.ListSealsResponse
+	(*GCHold)(nil),                     // 18: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 19: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 20: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 21: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 22: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 23: tidemark.v1.PurgeOptions
+	(*RequestId)(nil),                  // 24: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	18, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	22, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
 	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
 	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	18, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	22, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	18, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	19, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	18, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	18, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	22, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	23, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	22, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	22, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
 	9,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	14, // 11: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	4,  // 12: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 13: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 14: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	16, // 15: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	17, // 16: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 17: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 18: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 19: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	2,  // 20: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 21: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 22: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	15, // 23: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	15, // 24: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 25: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 26: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 27: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 11: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	24, // 12: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	22, // 13: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	22, // 14: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	22, // 15: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	18, // 16: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	4,  // 17: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 18: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 19: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	20, // 20: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	21, // 21: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 22: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 23: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 24: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	14, // 25: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	16, // 26: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	14, // 27: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	2,  // 28: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 29: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 30: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	19, // 31: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	19, // 32: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 33: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 34: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 35: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	15, // 36: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	17, // 37: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	15, // 38: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	28, // [28:39] is the sub-list for method output_type
+	17, // [17:28] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -1409,7 +1637,7 @@ func file_api_tidemarkpb_purges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

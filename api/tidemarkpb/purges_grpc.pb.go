@@ -27,6 +27,9 @@ const (
 	Purges_CreateHold_FullMethodName     = "/tidemark.v1.Purges/CreateHold"
 	Purges_ListHolds_FullMethodName      = "/tidemark.v1.Purges/ListHolds"
 	Purges_ReleaseHold_FullMethodName    = "/tidemark.v1.Purges/ReleaseHold"
+	Purges_CreateSeal_FullMethodName     = "/tidemark.v1.Purges/CreateSeal"
+	Purges_ListSeals_FullMethodName      = "/tidemark.v1.Purges/ListSeals"
+	Purges_RemoveSeal_FullMethodName     = "/tidemark.v1.Purges/RemoveSeal"
 )
 
 // PurgesClient is the client API for Purges service.
@@ -51,6 +54,13 @@ type PurgesClient interface {
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
 	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
 	ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, opts ...grpc.CallOption) (*Hold, error)
+	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
+	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
+	CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
+	// ListSeals returns one page of the sealed keys of a span.
+	ListSeals(ctx context.Context, in *ListSealsRequest, opts ...grpc.CallOption) (*ListSealsResponse, error)
+	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
+	RemoveSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 }
 
 type purgesClient struct {
@@ -141,6 +151,36 @@ func (c *purgesClient) ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, 
 	return out, nil
 }
 
+func (c *purgesClient) CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SealResponse)
+	err := c.cc.Invoke(ctx, Purges_CreateSeal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *purgesClient) ListSeals(ctx context.Context, in *ListSealsRequest, opts ...grpc.CallOption) (*ListSealsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSealsResponse)
+	err := c.cc.Invoke(ctx, Purges_ListSeals_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *purgesClient) RemoveSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SealResponse)
+	err := c.cc.Invoke(ctx, Purges_RemoveSeal_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PurgesServer is the server API for Purges service.
 // All implementations must embed UnimplementedPurgesServer
 // for forward compatibility.
@@ -163,6 +203,13 @@ type PurgesServer interface {
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
 	ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error)
+	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
+	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
+	CreateSeal(context.Context, *SealRequest) (*SealResponse, error)
+	// ListSeals returns one page of the sealed keys of a span.
+	ListSeals(context.Context, *ListSealsRequest) (*ListSealsResponse, error)
+	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
+	RemoveSeal(context.Context, *SealRequest) (*SealResponse, error)
 	mustEmbedUnimplementedPurgesServer()
 }
 
@@ -196,6 +243,15 @@ func (UnimplementedPurgesServer) ListHolds(context.Context, *ListHoldsRequest) (
 }
 func (UnimplementedPurgesServer) ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseHold not implemented")
+}
+func (UnimplementedPurgesServer) CreateSeal(context.Context, *SealRequest) (*SealResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSeal not implemented")
+}
+func (UnimplementedPurgesServer) ListSeals(context.Context, *ListSealsRequest) (*ListSealsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSeals not implemented")
+}
+func (UnimplementedPurgesServer) RemoveSeal(context.Context, *SealRequest) (*SealResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveSeal not implemented")
 }
 func (UnimplementedPurgesServer) mustEmbedUnimplementedPurgesServer() {}
 func (UnimplementedPurgesServer) testEmbeddedByValue()                {}
@@ -362,6 +418,60 @@ func _Purges_ReleaseHold_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Purges_CreateSeal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SealRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).CreateSeal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_CreateSeal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).CreateSeal(ctx, req.(*SealRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Purges_ListSeals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSealsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).ListSeals(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_ListSeals_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).ListSeals(ctx, req.(*ListSealsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Purges_RemoveSeal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SealRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).RemoveSeal(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_RemoveSeal_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).RemoveSeal(ctx, req.(*SealRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Purges_ServiceDesc is the grpc.ServiceDesc for Purges service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -400,6 +510,18 @@ var Purges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseHold",
 			Handler:    _Purges_ReleaseHold_Handler,
+		},
+		{
+			MethodName: "CreateSeal",
+			Handler:    _Purges_CreateSeal_Handler,
+		},
+		{
+			MethodName: "ListSeals",
+			Handler:    _Purges_ListSeals_Handler,
+		},
+		{
+			MethodName: "RemoveSeal",
+			Handler:    _Purges_RemoveSeal_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

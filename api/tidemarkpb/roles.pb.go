@@ -89,7 +89,9 @@ type Role struct {
 	// Permits PurgeOptions.allow_large.
 	AllowLargeSpans []*Span `protobuf:"bytes,6,rep,name=allow_large_spans,json=allowLargeSpans,proto3" json:"allow_large_spans,omitempty"`
 	// Permits creating and releasing holds.
-	HoldSpans     []*Span `protobuf:"bytes,7,rep,name=hold_spans,json=holdSpans,proto3" json:"hold_spans,omitempty"`
+	HoldSpans []*Span `protobuf:"bytes,7,rep,name=hold_spans,json=holdSpans,proto3" json:"hold_spans,omitempty"`
+	// Permits creating and removing seals, and PurgeOptions.seal.
+	SealSpans     []*Span `protobuf:"bytes,8,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *Role) GetAllowLargeSpans() []*Span {
 func (x *Role) GetHoldSpans() []*Span {
 	if x != nil {
 		return x.HoldSpans
+	}
+	return nil
+}
+
+func (x *Role) GetSealSpans() []*Span {
+	if x != nil {
+		return x.SealSpans
 	}
 	return nil
 }
@@ -345,7 +354,7 @@ var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xc8\x02\n" +
+	"\x1aapi/tidemarkpb/roles.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xfa\x02\n" +
 	"\x04Role\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x120\n" +
@@ -356,7 +365,9 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\x12range_delete_spans\x18\x05 \x03(\v2\x11.tidemark.v1.SpanR\x10rangeDeleteSpans\x12=\n" +
 	"\x11allow_large_spans\x18\x06 \x03(\v2\x11.tidemark.v1.SpanR\x0fallowLargeSpans\x120\n" +
 	"\n" +
-	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\"3\n" +
+	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\x120\n" +
+	"\n" +
+	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"3\n" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\"\x12\n" +
 	"\x10ListRolesRequest\"\x15\n" +
@@ -405,20 +416,21 @@ var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	6,  // 2: tidemark.v1.Role.range_delete_spans:type_name -> tidemark.v1.Span
 	6,  // 3: tidemark.v1.Role.allow_large_spans:type_name -> tidemark.v1.Span
 	6,  // 4: tidemark.v1.Role.hold_spans:type_name -> tidemark.v1.Span
-	1,  // 5: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
-	0,  // 6: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
-	1,  // 7: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	3,  // 8: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	5,  // 9: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	4,  // 10: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
-	2,  // 11: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2,  // 12: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	2,  // 13: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 5: tidemark.v1.Role.seal_spans:type_name -> tidemark.v1.Span
+	1,  // 6: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
+	0,  // 7: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
+	1,  // 8: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
+	3,  // 9: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	5,  // 10: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	4,  // 11: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
+	2,  // 12: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2,  // 13: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	2,  // 14: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }

@@ -15,6 +15,7 @@ var statusCodes = map[ErrorCode]codes.Code{
 	ErrorCode_ERROR_CODE_OVERLOADED:          codes.ResourceExhausted,
 	ErrorCode_ERROR_CODE_DISK_FULL:           codes.ResourceExhausted,
 	ErrorCode_ERROR_CODE_PRECONDITION_FAILED: codes.FailedPrecondition,
+	ErrorCode_ERROR_CODE_SEALED:              codes.FailedPrecondition,
 	ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  codes.OutOfRange,
 	ErrorCode_ERROR_CODE_ABORTED:             codes.Aborted,
 	ErrorCode_ERROR_CODE_CONFLICT:            codes.Aborted,

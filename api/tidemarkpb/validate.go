@@ -73,7 +73,8 @@ func (request *Request) Validate() *Error {
 		return newInvalidError("direct is set, but multi_get and get_usage may need several shards")
 	case request.Write != nil && request.Write.Id == nil:
 		return newInvalidError("id is unset, but a direct write needs one")
-	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "":
+	case len(request.Write.GetRangeDeletes()) > 0 && request.Write.Cutoff == 0 && request.Write.Purge.GetName() == "" &&
+		!request.Write.Purge.GetSeal():
 		return newInvalidError("cutoff is 0, but a direct range delete needs one")
 	}
 	return nil
@@ -243,6 +244,9 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 	}
 	if failure := validateSpans("range_deletes", request.RangeDeletes); failure != nil {
 		return failure
+	}
+	if request.Purge.GetSeal() {
+		return request.validateSeal()
 	}
 	return validateTimestamp("cutoff", request.Cutoff)
 }

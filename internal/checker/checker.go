@@ -62,6 +62,7 @@ func Check(history History) Report {
 		checker.AddRead(&history.Reads[index])
 	}
 	checker.checkObservedOrder(history)
+	checker.checkSeals(history)
 	return checker.Finish()
 }
 

@@ -70,6 +70,8 @@ type Write struct {
 	Cutoff  uint64
 	Outcome Outcome
 	Commit  uint64
+	// SealsSpans marks a purge with a seal, and IsRefusedBySeal a write that failed as sealed. Only Check uses them.
+	SealsSpans, IsRefusedBySeal bool
 }
 
 // Row is one row that a read returned.
@@ -101,8 +103,9 @@ type Read struct {
 
 // History is a complete record, in any order. A write that never returned has OutcomeUnknown.
 type History struct {
-	Writes []Write
-	Reads  []Read
+	Writes      []Write
+	Reads       []Read
+	SealChanges []SealChange
 }
 
 // ViolationKind names the guarantee that a history breaks.
@@ -130,6 +133,8 @@ const (
 	KindMalformedScan ViolationKind = "malformed_scan"
 	// KindPrecondition is an acknowledged write whose precondition did not hold.
 	KindPrecondition ViolationKind = "precondition"
+	// KindSeal is a put that committed under a seal, or a write that failed as sealed without one.
+	KindSeal ViolationKind = "seal"
 	// KindIncompleteCheck means that the checker itself failed, so the rest of the history is unchecked.
 	KindIncompleteCheck ViolationKind = "incomplete_check"
 )

@@ -19,11 +19,11 @@ import (
 func init() { registerCommand(groupData, newDeleteRangeCommand) }
 
 type deleteRangeFlags struct {
-	spans                              spanFlags
-	cutoff                             timestampFlag
-	writtenBefore                      durationFlag
-	name                               purgeNameFlag
-	isDryRun, isConfirmed, allowsLarge bool
+	spans                                     spanFlags
+	cutoff                                    timestampFlag
+	writtenBefore                             durationFlag
+	name                                      purgeNameFlag
+	isDryRun, isConfirmed, allowsLarge, seals bool
 }
 
 // purgeNameFlag is empty only if the flag is absent.
@@ -67,6 +67,9 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 			if command.Flags().Changed("written-before") && (flags.cutoff != 0 || flags.writtenBefore == 0) {
 				return newInputError("--written-before needs a positive duration, and cannot be combined with --cutoff")
 			}
+			if flags.seals && (flags.cutoff != 0 || flags.writtenBefore != 0) {
+				return newInputError("--seal removes every row of the spans, and cannot be combined with --cutoff or --written-before")
+			}
 			return app.deleteRange(command.Context(), &flags)
 		},
 	}
@@ -75,6 +78,7 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 	set.Var(&flags.cutoff, "cutoff", "remove the versions at or below this timestamp (default: now)")
 	set.Var(&flags.writtenBefore, "written-before", "remove the rows last written at least this long ago, such as 90d")
 	set.Var(&flags.name, "name", "name the purge, so that running it again has no effect")
+	set.BoolVar(&flags.seals, "seal", false, "seal the spans before the cutoff is fixed, so that they stay empty")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "show what would be removed, and change nothing")
 	set.BoolVar(&flags.isConfirmed, "yes", false, "do not ask for confirmation")
 	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge above the cluster's size and shard count limits")
@@ -99,7 +103,7 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	cutoff := client.Timestamp(flags.cutoff)
 	if flags.writtenBefore != 0 {
 		cutoff, err = getAgeCutoff(ctx, cluster, time.Duration(flags.writtenBefore))
-	} else if cutoff == 0 {
+	} else if cutoff == 0 && !flags.seals {
 		cutoff, err = cluster.GetTimestamp(ctx, clientSpans...)
 	}
 	// A rerun of a named purge has the cutoff of its first run.
@@ -125,6 +129,17 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 			}
 		}
 	}
+	if flags.name != "" {
+		batch.SetPurgeName(string(flags.name))
+		batch.DescribeCutoff(describeCutoff(flags.cutoff, flags.writtenBefore))
+	}
+	if flags.allowsLarge {
+		batch.AllowLargePurge()
+	}
+	if flags.seals {
+		batch.SealSpans()
+		return app.warnOfPartialSeal(app.writeBatch(ctx, &batch, clientSpans...))
+	}
 	if flags.name != "" && (cutoff == 0 || !flags.isConfirmed) {
 		checked, err := app.checkPurge(ctx, spans, cutoff, flags, true)
 		if err != nil {
@@ -136,13 +151,6 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		cutoff = client.Timestamp(checked.Cutoff)
 	}
 	batch.SetCutoff(cutoff)
-	if flags.name != "" {
-		batch.SetPurgeName(string(flags.name))
-		batch.DescribeCutoff(describeCutoff(flags.cutoff, flags.writtenBefore))
-	}
-	if flags.allowsLarge {
-		batch.AllowLargePurge()
-	}
 	return app.writeBatch(ctx, &batch, clientSpans...)
 }
 
@@ -187,9 +195,11 @@ type purgePreview struct {
 	Refusal string `json:"refusal,omitempty"`
 	// EarlierPurgeID is set if a purge with the same name has run, so that nothing would be removed.
 	EarlierPurgeID string `json:"earlier_purge_id,omitempty"`
-	// IsInterrupted is set if Cutoff is that of an unfinished run with the same name.
+	// IsInterrupted is set if a run with the same name is unfinished. Without Seals, Cutoff is that run's.
 	IsInterrupted bool `json:"is_interrupted,omitempty"`
 	HadNoRows     bool `json:"had_no_rows,omitempty"`
+	// Seals is set if the purge also removes the rows that are written between Cutoff and its seal.
+	Seals bool `json:"seals,omitempty"`
 
 	// Unlike the JSON fields, these show tuple keys as tuples.
 	printedSpans                    []string
@@ -197,7 +207,7 @@ type purgePreview struct {
 }
 
 func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
-	preview := &purgePreview{Cutoff: cutoff}
+	preview := &purgePreview{Cutoff: cutoff, Seals: flags.seals}
 	for _, span := range spans {
 		preview.Spans = append(preview.Spans, app.formatRawSpan(span))
 		preview.printedSpans = append(preview.printedSpans, app.formatSpan(span))
@@ -234,7 +244,7 @@ func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans 
 	return preview, nil
 }
 
-// checkPurge asks the cluster what the purge would do. A zero cutoff stands for that of an earlier run.
+// checkPurge asks the cluster what the purge would do. A zero cutoff stands for that of an earlier run or, with --seal, for now.
 func (app *app) checkPurge(ctx context.Context, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags, allowsLarge bool,
 ) (*pb.CheckPurgeResponse, error) {
 	purges, err := app.connectPurges()
@@ -243,7 +253,7 @@ func (app *app) checkPurge(ctx context.Context, spans []keyspan.Span, cutoff cli
 	}
 	request := &pb.CheckPurgeRequest{Cutoff: uint64(cutoff), Purge: &pb.PurgeOptions{
 		Name: string(flags.name), CutoffArgument: describeCutoff(flags.cutoff, flags.writtenBefore),
-		AllowLarge: allowsLarge, RequiresClaim: cutoff == 0,
+		AllowLarge: allowsLarge, RequiresClaim: cutoff == 0, Seal: flags.seals,
 	}}
 	for _, span := range keyspan.Merge(spans) {
 		request.Spans = append(request.Spans, pb.NewSpan(span))
@@ -253,8 +263,9 @@ func (app *app) checkPurge(ctx context.Context, spans []keyspan.Span, cutoff cli
 
 // checkNameAndLimits completes preview with what the cluster says, before the rows are counted.
 func (app *app) checkNameAndLimits(ctx context.Context, preview *purgePreview, spans []keyspan.Span, flags *deleteRangeFlags) error {
-	if flags.name != "" {
-		checked, err := app.checkPurge(ctx, spans, preview.Cutoff, flags, true)
+	cutoff := preview.Cutoff
+	if flags.name != "" || flags.seals {
+		checked, err := app.checkPurge(ctx, spans, cutoff, flags, true)
 		if err != nil {
 			return err
 		}
@@ -264,7 +275,10 @@ func (app *app) checkNameAndLimits(ctx context.Context, preview *purgePreview, s
 	if flags.allowsLarge {
 		return nil
 	}
-	_, err := app.checkPurge(ctx, spans, preview.Cutoff, flags, false)
+	if !flags.seals {
+		cutoff = preview.Cutoff
+	}
+	_, err := app.checkPurge(ctx, spans, cutoff, flags, false)
 	if err != nil && flags.isDryRun && getExitCode(err) == exitInvalidInput {
 		preview.Refusal = err.Error()
 		return nil
@@ -285,7 +299,9 @@ func (preview *purgePreview) print(writer io.Writer) {
 	if preview.EarlierPurgeID != "" {
 		printRow(writer, "Already run:", "as purge "+preview.EarlierPurgeID)
 	}
-	if preview.IsInterrupted {
+	if preview.Seals && preview.EarlierPurgeID == "" {
+		printRow(writer, "Seal:", "later puts are refused, and rows written until then are removed too")
+	} else if preview.IsInterrupted {
 		printRow(writer, "Interrupted:", "an earlier run with this name did not finish, and its cutoff applies")
 	}
 	if preview.HadNoRows {

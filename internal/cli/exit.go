@@ -24,6 +24,7 @@ const (
 	exitPermissionDenied   = 6
 	exitCheckFailed        = 7
 	exitCutoffTimeout      = 8
+	exitSealed             = 9
 )
 
 // exitError is an error that selects the exit code.
@@ -58,6 +59,7 @@ var exitCodeByErrorCode = map[pb.ErrorCode]int{
 	pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED: exitPreconditionFailed,
 	pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED:   exitPermissionDenied,
 	pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:      exitCutoffTimeout,
+	pb.ErrorCode_ERROR_CODE_SEALED:              exitSealed,
 }
 
 var exitCodeByStatusCode = map[codes.Code]int{

@@ -13,13 +13,13 @@ import (
 
 func init() { registerCommand(groupOps, newRoleCommand) }
 
-var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold"}
+var permissionNames = []string{"read", "write", "range-delete", "allow-large", "hold", "seal"}
 
 // getPermissionSpans returns the field of role that holds the named permission, or nil.
 func getPermissionSpans(role *pb.Role, permission string) *[]*pb.Span {
 	return map[string]*[]*pb.Span{
 		"read": &role.ReadSpans, "write": &role.WriteSpans, "range-delete": &role.RangeDeleteSpans, "allow-large": &role.AllowLargeSpans,
-		"hold": &role.HoldSpans,
+		"hold": &role.HoldSpans, "seal": &role.SealSpans,
 	}[permission]
 }
 
@@ -30,7 +30,7 @@ func newRoleCommand(app *app) *cobra.Command {
 		Long: `Control what each client certificate may do. Roles apply only to a cluster that uses TLS.
 
 The role "admin" may do anything, and "monitor" may read status and metrics. Other roles hold the
-permissions read, write, range-delete, allow-large and hold on spans.
+permissions read, write, range-delete, allow-large, hold and seal on spans.
 
 revoke, unassign and delete succeed once no node can still serve a request that the change forbids.
 If a node does not confirm that, they name it and fail. The change stays; "role wait" waits again.`,
@@ -71,7 +71,8 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 	flags := spanFlags{requiresSeparator: action == pb.ChangeRoleRequest_ACTION_ADD}
 	command := &cobra.Command{
 		Use: name + " ROLE PERMISSIONS SPAN...", Short: summary, Args: cobra.ExactArgs(2),
-		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large and hold.\n\n" + spanHelp,
+		Long: summary + ".\n\nPERMISSIONS is a comma-separated list of read, write, range-delete, allow-large, hold and seal.\n\n" +
+			spanHelp,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			spans, err := flags.getSpans(app)
 			if err != nil {
@@ -81,7 +82,7 @@ func newGrantCommand(app *app, name, summary string, action pb.ChangeRoleRequest
 			for permission := range strings.SplitSeq(arguments[1], ",") {
 				field := getPermissionSpans(role, permission)
 				if field == nil {
-					return newInputError("permission is %q, expected read, write, range-delete, allow-large or hold", permission)
+					return newInputError("permission is %q, expected read, write, range-delete, allow-large, hold or seal", permission)
 				}
 				for _, span := range spans {
 					*field = append(*field, pb.NewSpan(span))

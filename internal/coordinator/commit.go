@@ -97,7 +97,7 @@ func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span
 		}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
-	commit.proposeOnShards(commit.beginStep(prepareTimeout), listKeysOutside(homeSpan), buildCommand, commit.decide)
+	commit.proposeOnShards(commit.beginStep(prepareTimeout), homeSpan.ListKeysOutside(), buildCommand, commit.decide)
 }
 
 // findMutationIndex returns the index of the first mutation at or above key.
@@ -140,6 +140,7 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 	}
 	decide := &shardpb.Decide{
 		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
+		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED,
 	}
 	commit.led.propose(commit.beginStep(0), &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: decide}}, func(result shard.Result) {
 		if result.Error != nil { // A split moved the pending record, or another leader finished it.
@@ -161,7 +162,7 @@ func (commit *commit) executeDecision(pending *shard.PendingWrite, home *pb.Shar
 	coordinator.stats.AbortCount++
 	commit.isAborted = true
 	// An abort waits for no participant: one that misses it finds no pending record when it asks.
-	commit.resolveParts(&job{coordinator: coordinator, timeout: prepareTimeout}, pending, listKeysOutside(home.GetKeySpan()), func() {})
+	commit.resolveParts(&job{coordinator: coordinator, timeout: prepareTimeout}, pending, home.GetKeySpan().ListKeysOutside(), func() {})
 	if commit.refusal != nil && pending.Error.Code == pb.ErrorCode_ERROR_CODE_ABORTED {
 		commit.finish(&pb.Response{Error: commit.refusal})
 	} else {
@@ -184,7 +185,7 @@ func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.Sh
 	resolveAll := func() {
 		commit.resolveParts(commit.beginStep(0), pending, listAllKeys(), func() { commit.finish(result) })
 	}
-	commit.proposeOnShards(commit.beginStep(0), listKeysOutside(homeSpan), buildCommand, func(unresolved hlc.Timestamp, _ *pb.Error) {
+	commit.proposeOnShards(commit.beginStep(0), homeSpan.ListKeysOutside(), buildCommand, func(unresolved hlc.Timestamp, _ *pb.Error) {
 		// A purge is answered only once its receipt, which Finish adds, depends on no other shard.
 		if unresolved == 0 || len(commit.rangeDeletes) == 0 {
 			commit.setResult(result)
@@ -205,8 +206,8 @@ func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.Sh
 
 // hasKeyOutside reports whether the write changes a key that is in neither span.
 func (commit *commit) hasKeyOutside(first, second keyspan.Span) bool {
-	for _, outsideFirst := range listKeysOutside(first) {
-		for _, outsideSecond := range listKeysOutside(second) {
+	for _, outsideFirst := range first.ListKeysOutside() {
+		for _, outsideSecond := range second.ListKeysOutside() {
 			if region := outsideFirst.Intersect(outsideSecond); !region.IsEmpty() {
 				if _, isFound := commit.findFirstKey(region); isFound {
 					return true

@@ -88,18 +88,6 @@ func (job *job) visitShards(keys keySet, regions []keyspan.Span, visit shardVisi
 // listAllKeys returns the regions of a fan-out that skips nothing.
 func listAllKeys() []keyspan.Span { return []keyspan.Span{{}} }
 
-// listKeysOutside returns the regions of a fan-out that skips span.
-func listKeysOutside(span keyspan.Span) []keyspan.Span {
-	var regions []keyspan.Span
-	if len(span.Start) > 0 {
-		regions = append(regions, keyspan.Span{End: span.Start})
-	}
-	if !span.IsUnbounded() {
-		regions = append(regions, keyspan.Span{Start: span.End})
-	}
-	return regions
-}
-
 func (fanOut *fanOut) advance() {
 	for !fanOut.isDone && len(fanOut.regions) > 0 && fanOut.activeCount < fanOut.maxActiveCount {
 		region := fanOut.regions[len(fanOut.regions)-1]

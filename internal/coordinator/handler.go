@@ -64,6 +64,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		})
 	case request.FindResult != nil:
 		handler.readState(nil, handler.findResult)
+	case request.CheckPreparedPuts != nil:
+		handler.readState(nil, handler.checkPreparedPuts)
+	case request.ListSeals != nil:
+		handler.readState(nil, handler.listSeals)
 	case request.CheckDecidedThrough != 0:
 		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:
@@ -120,7 +124,9 @@ func (handler *shardHandler) finishCovered(descriptor *pb.ShardDescriptor, respo
 	if response.Error == nil && !descriptor.GetKeySpan().ContainsKey(handler.request.Key) {
 		response.Error = handler.newWrongShardError()
 	}
-	response.CoveredEnd = descriptor.GetEnd()
+	if response.CoveredEnd == nil {
+		response.CoveredEnd = descriptor.GetEnd()
+	}
 	handler.finish(response)
 }
 

@@ -74,6 +74,17 @@ func (span Span) Intersect(other Span) Span {
 	return span
 }
 
+// ListKeysOutside returns the keys that are not in the span, as up to two spans in key order.
+func (span Span) ListKeysOutside() (outside []Span) {
+	if len(span.Start) > 0 {
+		outside = append(outside, Span{End: span.Start})
+	}
+	if !span.IsUnbounded() {
+		outside = append(outside, Span{Start: span.End})
+	}
+	return outside
+}
+
 // Equal reports whether the spans have the same bounds.
 func (span Span) Equal(other Span) bool {
 	return bytes.Equal(span.Start, other.Start) && bytes.Equal(span.End, other.End)

@@ -46,6 +46,9 @@ func computeClaimFingerprint(write *pb.WriteRequest, includesValues bool) []byte
 		}
 	}
 	canonical := &pb.WriteRequest{RangeDeletes: mergeSpans(write.RangeDeletes), Mutations: mutations, Precondition: write.Precondition}
+	if write.Purge.GetSeal() {
+		canonical.Purge = &pb.PurgeOptions{Seal: true}
+	}
 	hash := sha256.Sum256(mustMarshal(canonical))
 	return hash[:]
 }

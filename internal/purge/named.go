@@ -53,6 +53,13 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 
 func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
 	named := service.newNamedWrite(write, respond)
+	if write.Purge.Seal { // This cutoff serves only the limits.
+		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
+			named.proposed.Cutoff, named.cutoffFailure = cutoff, failure
+			named.runAttempt()
+		})
+		return
+	}
 	if write.Cutoff != 0 || write.Purge.RequiresClaim {
 		named.runAttempt()
 		return
@@ -116,6 +123,7 @@ func (named *namedWrite) answerFromName() bool {
 	switch {
 	case claim != nil && !bytes.Equal(claim.Fingerprint, proposed.Fingerprint) &&
 		!bytes.Equal(claim.Fingerprint, computeClaimFingerprint(named.write, true)),
+		receipt != nil && receipt.Seal != named.write.Purge.Seal,
 		receipt != nil && !slices.EqualFunc(receipt.Spans, mergeSpans(named.write.RangeDeletes), isSameSpan):
 		named.respondIfFailed(newInvalidError(
 			"the purge name %q already belongs to a write with other spans or operations; choose another name", named.name))
@@ -164,6 +172,9 @@ func (named *namedWrite) respondWithCommit(result *pb.WriteResponse) {
 
 // checkClaimedCutoff refuses to complete an interrupted run if that removes more than the request asks for.
 func (named *namedWrite) checkClaimedCutoff() *pb.Error {
+	if named.write.Purge.Seal { // It needs a cutoff of its own instead.
+		return named.cutoffFailure
+	}
 	requested, claimed, argument := named.write.Cutoff, named.claim.Cutoff, named.proposed.CutoffArgument
 	if requested == 0 || requested >= claimed || argument != "" && argument == named.claim.CutoffArgument {
 		return nil
@@ -175,6 +186,9 @@ func (named *namedWrite) checkClaimedCutoff() *pb.Error {
 // getRerunCutoff returns the cutoff that completes an interrupted run. It is never above an explicit one,
 // because the first run may have computed its own from a clock that was ahead.
 func (named *namedWrite) getRerunCutoff() uint64 {
+	if named.write.Purge.Seal {
+		return named.proposed.Cutoff
+	}
 	if named.write.Cutoff == 0 || named.proposed.CutoffArgument == pb.DefaultCutoffArgument {
 		return named.claim.Cutoff
 	}
@@ -211,7 +225,7 @@ func (named *namedWrite) takeOverClaim() {
 	coordinator.CancelWrite(named.makeWrite(claim), func(result *pb.Response, failure *pb.Error) {
 		switch code := result.GetError().GetCode(); {
 		case respondIfUnknown(failure), named.answerFromClaim(result):
-		case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, isSameID(claim.Id, named.expiredID):
+		case code == pb.ErrorCode_ERROR_CODE_ABORTED, isRecordedRefusal(code), isSameID(claim.Id, named.expiredID):
 			if !named.respondIfFailed(named.checkClaimedCutoff()) {
 				named.claimAndSend(&purgepb.Claim{
 					Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
@@ -238,13 +252,22 @@ func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 }
 
 func (named *namedWrite) sendWrite() {
+	if named.write.Purge.Seal {
+		named.service.sealAndPurge(named.makeWrite(named.claim), false, named.handleResult)
+		return
+	}
 	named.service.options.Coordinator.Serve(&pb.Request{Write: named.makeWrite(named.claim)}, named.handleResult)
+}
+
+// isRecordedRefusal reports whether code is a result of a request ID that a new ID would get too.
+func isRecordedRefusal(code pb.ErrorCode) bool {
+	return code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED || code == pb.ErrorCode_ERROR_CODE_SEALED
 }
 
 // handleResult continues after an answer to the request's own ID.
 func (named *namedWrite) handleResult(result *pb.Response) {
 	switch code := result.Error.GetCode(); {
-	case code == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && named.ownsClaim():
+	case isRecordedRefusal(code) && named.ownsClaim():
 		// The caller learns of the failure only once the name is free.
 		named.replaceClaim(&purgepb.Claim{}, func() { named.respond(result) })
 	case code == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil:

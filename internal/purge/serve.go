@@ -15,6 +15,8 @@ func (service *Service) ServePurge(request *pb.Request, respond store.Responder,
 	switch {
 	case write.Purge.GetName() != "":
 		service.serveNamed(write, respond)
+	case write.Purge.GetSeal():
+		service.sealAndPurge(write, true, respond)
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
 	case write.Cutoff != 0:
@@ -71,8 +73,19 @@ func copyWrite(write *pb.WriteRequest, id *pb.RequestId, lowestUnanswered, cutof
 	}
 }
 
-// CheckPurge reports what ServePurge would do with write, and changes nothing. The write has a cutoff or requires a claim.
+// CheckPurge reports what ServePurge would do with write, and changes nothing.
+// The write has a cutoff, requires a claim or seals.
 func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPurgeResponse, *pb.Error)) {
+	if write.Purge.GetSeal() && write.Cutoff == 0 {
+		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
+			if failure != nil {
+				done(nil, failure)
+			} else {
+				service.CheckPurge(copyWrite(write, write.Id, 0, cutoff), done)
+			}
+		})
+		return
+	}
 	checkLimits := func(checked *pb.CheckPurgeResponse) {
 		service.checkWriteLimits(write, checked.Cutoff, func(failure *pb.Error) { done(checked, failure) })
 	}

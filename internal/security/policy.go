@@ -25,8 +25,8 @@ var levelRequirements = map[Level]string{
 
 // rights is the union of one user's roles.
 type rights struct {
-	level                                      Level
-	read, write, rangeDelete, allowLarge, hold spanSet
+	level                                            Level
+	read, write, rangeDelete, allowLarge, hold, seal spanSet
 	// visible holds the keys whose routes the user needs.
 	visible spanSet
 }
@@ -56,7 +56,8 @@ func NewPolicy(list *pb.RoleList) *Policy {
 		policy.users[user] = rights{
 			level: levels[user], read: newSpanSet(union.ReadSpans), write: newSpanSet(union.WriteSpans),
 			rangeDelete: newSpanSet(union.RangeDeleteSpans), allowLarge: newSpanSet(union.AllowLargeSpans), hold: newSpanSet(union.HoldSpans),
-			visible: newSpanSet(slices.Concat(union.ReadSpans, union.WriteSpans, union.RangeDeleteSpans)),
+			seal:    newSpanSet(union.SealSpans),
+			visible: newSpanSet(slices.Concat(union.ReadSpans, union.WriteSpans, union.RangeDeleteSpans, union.SealSpans)),
 		}
 	}
 	policy.users[AdminUser], policy.users[NodeUser] = rights{level: LevelAdmin}, rights{level: LevelNode}
@@ -111,6 +112,9 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 		if !granted.rangeDelete.containsSpan(span.GetKeySpan()) {
 			return newSpanDenial(user, "range-delete", span.GetKeySpan())
 		}
+		if request.Write.Purge.GetSeal() && !granted.seal.containsSpan(span.GetKeySpan()) {
+			return newSpanDenial(user, "seal", span.GetKeySpan())
+		}
 		if request.Write.Purge.GetAllowLarge() && !granted.allowLarge.containsSpan(span.GetKeySpan()) {
 			return newSpanDenial(user, "allow-large", span.GetKeySpan())
 		}
@@ -126,6 +130,14 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 func (policy *Policy) AuthorizeHold(user string, span keyspan.Span) *pb.Error {
 	if granted := policy.users[user]; granted.level < LevelAdmin && !granted.hold.containsSpan(span) {
 		return newSpanDenial(user, "hold", span)
+	}
+	return nil
+}
+
+// AuthorizeSeal returns PERMISSION_DENIED unless user may seal and unseal span.
+func (policy *Policy) AuthorizeSeal(user string, span keyspan.Span) *pb.Error {
+	if granted := policy.users[user]; granted.level < LevelAdmin && !granted.seal.containsSpan(span) {
+		return newSpanDenial(user, "seal", span)
 	}
 	return nil
 }

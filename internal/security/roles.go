@@ -20,8 +20,10 @@ const (
 // RolesSetting names the replicated setting that holds the encoded pb.RoleList.
 const RolesSetting = "roles"
 
-func getSpanLists(role *pb.Role) [5]*[]*pb.Span {
-	return [...]*[]*pb.Span{&role.ReadSpans, &role.WriteSpans, &role.RangeDeleteSpans, &role.AllowLargeSpans, &role.HoldSpans}
+func getSpanLists(role *pb.Role) [6]*[]*pb.Span {
+	return [...]*[]*pb.Span{
+		&role.ReadSpans, &role.WriteSpans, &role.RangeDeleteSpans, &role.AllowLargeSpans, &role.HoldSpans, &role.SealSpans,
+	}
 }
 
 // ApplyChange updates list, whose roles and users stay sorted. After an error it is unchanged.

@@ -30,6 +30,8 @@ type Authorizer interface {
 	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
 	// AuthorizeHold checks the creation or release of a hold.
 	AuthorizeHold(caller Caller, span keyspan.Span) *pb.Error
+	// AuthorizeSeal checks the seal permission.
+	AuthorizeSeal(caller Caller, span keyspan.Span) *pb.Error
 }
 
 func newCaller(state *tls.ConnectionState) Caller {

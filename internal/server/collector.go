@@ -29,7 +29,7 @@ type nodeSample struct {
 	erasedThrough, now                                     hlc.Timestamp
 	liveness                                               liveness.Stats
 	corruptionCount                                        uint64
-	holdCount                                              int
+	holdCount, sealCount                                   int
 	erasureDeadline                                        time.Duration
 	// stats holds the GetStats result of each component.
 	stats map[string]any
@@ -74,6 +74,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("max_clock_offset_seconds", "The value of --max-clock-offset.", server.config.MaxClockOffset.Seconds())
 	emitGauge("erasure_deadline_seconds", "The cluster's --erasure-deadline.", sample.erasureDeadline.Seconds())
 	emitGauge("holds", "Holds in the cluster, those of exports included.", float64(sample.holdCount))
+	emitGauge("seals", "Sealed spans in the shards that this node leads.", float64(sample.sealCount))
 	if credentials := server.config.Credentials; credentials != nil {
 		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
 	}
@@ -100,7 +101,7 @@ func (server *Server) sampleNode() nodeSample {
 	sample := nodeSample{status: server.describeReplicas(), erasedThrough: node.Purges.GetUnheldWatermark(),
 		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
-	sample.offlineShardCount = node.Directory.CountOfflineShards()
+	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
 	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)

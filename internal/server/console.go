@@ -63,6 +63,8 @@ type consoleState struct {
 	// A list of purges is nil if it could not be read.
 	RecentPurges  *consolePurgeList `json:"recent_purges"`
 	OverduePurges *consolePurgeList `json:"overdue_purges"`
+	// Seals is nil if a shard did not answer.
+	Seals *consoleSealList `json:"seals"`
 	// ErasedThrough is the cluster's erasure watermark in Unix milliseconds, or zero.
 	ErasedThrough int64 `json:"erased_through"`
 }

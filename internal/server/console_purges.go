@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -51,7 +52,7 @@ type consoleHold struct {
 
 func toUnixMilliseconds(timestamp uint64) int64 { return int64(timestamp / uint64(time.Millisecond)) }
 
-// addPurges completes state with the holds, and with the purges if the directory answers in time.
+// addPurges completes state with the holds, and with the purges and seals if their shards answer in time.
 func (console *console) addPurges(ctx context.Context, state *consoleState) error {
 	server := console.server
 	erasedThrough, err := readOnLoop(ctx, server, server.node.Directory.GetErasedThrough)
@@ -73,6 +74,9 @@ func (console *console) addPurges(ctx context.Context, state *consoleState) erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, consolePurgeTimeout)
 	defer cancel()
+	var sealReader sync.WaitGroup
+	defer sealReader.Wait()
+	sealReader.Go(func() { state.Seals = server.describeSeals(ctx) })
 	if recent, err := server.listRecentPurges(ctx, consoleRowCount); err == nil {
 		state.RecentPurges = describePurges(recent, consoleRowCount)
 	}

@@ -90,6 +90,9 @@ func TestConsoleFindsPurgesAndKeepsOverdueOnesVisible(t *testing.T) {
 	page.openURL(node.GetURL())
 	require.NotContains(t, page.waitForText("#purges", newestID), heldID)
 	page.waitForText("#holds", regexp.QuoteMeta(markup), `prefix "held/"`, "when released")
+	_, sealError := purges.CreateSeal(t.Context(), &pb.SealRequest{Span: pb.NewSpan(keyspan.FromPrefix([]byte("<b>sealed/")))})
+	require.NoError(t, sealError)
+	page.waitForText("#seals:not([hidden])", `prefix "<b>sealed/"`)
 	searchPurges := func(query string, patterns ...string) string {
 		page.evaluateScript(fmt.Sprintf(`document.querySelector("#query").value = %q; document.querySelector("button").click()`, query))
 		return page.waitForText("#search table", patterns...)

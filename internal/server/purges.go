@@ -148,7 +148,7 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 	if failure := write.Validate(); failure != nil {
 		return nil, failure
 	}
-	if request.Cutoff == 0 && (request.Purge.GetName() == "" || !request.Purge.RequiresClaim) {
+	if request.Cutoff == 0 && !request.Purge.GetSeal() && (request.Purge.GetName() == "" || !request.Purge.RequiresClaim) {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cutoff is 0, expected the result of GetTimestamp or an earlier timestamp")
 	}
 	if failure := service.authorizeSpans(ctx, request.Spans...); failure != nil {

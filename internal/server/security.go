@@ -31,6 +31,9 @@ var requiredLevels = map[string]security.Level{
 	"/tidemark.v1.Purges/CreateHold":      security.LevelUser,
 	"/tidemark.v1.Purges/ListHolds":       security.LevelUser,
 	"/tidemark.v1.Purges/ReleaseHold":     security.LevelUser,
+	"/tidemark.v1.Purges/CreateSeal":      security.LevelUser,
+	"/tidemark.v1.Purges/ListSeals":       security.LevelUser,
+	"/tidemark.v1.Purges/RemoveSeal":      security.LevelUser,
 	"/tidemark.v1.Purges/GetSettings":     security.LevelMonitor,
 	"/metrics":                            security.LevelMonitor,
 	"/console":                            security.LevelMonitor,
@@ -103,6 +106,14 @@ func (authorizer roleAuthorizer) AuthorizeHold(caller Caller, span keyspan.Span)
 		return failure
 	}
 	return policy.AuthorizeHold(caller.Name, span)
+}
+
+func (authorizer roleAuthorizer) AuthorizeSeal(caller Caller, span keyspan.Span) *pb.Error {
+	policy, failure := authorizer.gate.GetPolicy(caller.Name)
+	if failure != nil {
+		return failure
+	}
+	return policy.AuthorizeSeal(caller.Name, span)
 }
 
 type roleService struct {

@@ -89,9 +89,9 @@ func (machine *Machine) GetResultStats() ResultStats {
 	return ResultStats{MemoryBytes: activeBytes + table.sealed.getMemoryBytes(), UnpublishedBytes: table.sealed.unpublishedBytes}
 }
 
-// stageSegments makes the sealed results part of the tree's next checkpoint or split.
+// stageSegments makes the sealed results and the seals part of the tree's next checkpoint or split.
 func (machine *Machine) stageSegments() {
-	machine.tree.SetMetadataSegments(machine.results.sealed.listStoredSegments())
+	machine.tree.SetMetadataSegments(append(machine.results.sealed.listStoredSegments(), machine.state.Seals.ListSegments()...))
 	machine.results.mutex.Lock()
 	defer machine.results.mutex.Unlock()
 	machine.results.sealed.unpublishedBytes = 0

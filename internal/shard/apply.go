@@ -179,6 +179,8 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 		err = checkClusterVersion(machine.state.ClusterVersion)
 	case *shardpb.Command_SetGcPolicy:
 		machine.applyGCPolicy(kind.SetGcPolicy, result)
+	case *shardpb.Command_ChangeSeals:
+		result.Error = machine.state.applyChangeSeals(kind.ChangeSeals, timestamp)
 	case *shardpb.Command_Rejoin:
 		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
 	default:

@@ -35,8 +35,13 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		result.Error = machine.state.makeWrongShardError(addressed)
 		return
 	}
-	if id := shardpb.ConvertRequestID(prepare.GetPart().GetId()); machine.hasPartOfOtherWrite(id, prepare.GetHomeKey()) {
+	id := shardpb.ConvertRequestID(prepare.GetPart().GetId())
+	if machine.hasPartOfOtherWrite(id, prepare.GetHomeKey()) {
 		result.setAnswer(id, reusedIDResult)
+		return
+	}
+	if machine.state.putsSealedKey(prepare.GetPart()) && machine.state.FindPrepared(id) == nil {
+		result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED})
 		return
 	}
 	result.Timestamp = machine.preparePart(prepare, timestamp)
@@ -98,6 +103,9 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 
 func (machine *Machine) makeDecision(decide *shardpb.Decide, pending *PendingWrite, timestamp hlc.Timestamp) (storedResult, error) {
 	aborted, request := storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED}, pending.Request
+	if decide.IsSealed {
+		return storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED}, nil
+	}
 	if !decide.Commit {
 		return aborted, nil
 	}

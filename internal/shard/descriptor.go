@@ -84,6 +84,7 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 	machine.insertTombstones()
 	bounds := slices.Concat([][]byte{machine.state.Descriptor.Start}, split.Keys, [][]byte{machine.state.Descriptor.End})
 	parent := machine.state.clipTo(keyspan.Span{Start: bounds[0], End: bounds[1]})
+	parent.Seals = parent.Seals.ClipTo(parent.Descriptor.GetKeySpan())
 	pending := &PendingSplit{Index: parent.AppliedIndex, Term: parent.AppliedTerm, End: machine.state.Descriptor.End}
 	parent.PendingSplits = append(slices.Clip(parent.PendingSplits), pending)
 	replicaID := machine.tree.GetReplicaID()
@@ -101,11 +102,12 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("split into %d shards: %w", len(specs), err)
 	}
+	seals := machine.state.Seals
 	machine.state = *parent
 	machine.results.mutex.Lock()
 	sealed := machine.results.sealed.shareSegments()
 	machine.results.mutex.Unlock()
-	return openAll(trees[1:], specs[1:], &sealed)
+	return openAll(trees[1:], specs[1:], &sealed, seals)
 }
 
 // clipTo returns the state of the next generation of a shard that holds only span. A pending write

@@ -106,11 +106,11 @@ func ChangesDescriptor(command *shardpb.Command) bool {
 	return command.GetSplit() != nil || command.GetChangeReplicas() != nil
 }
 
-// mayBlock reports whether command can read tables, write files or insert tombstones.
+// mayBlock reports whether command can read tables, write files, insert tombstones or rewrite many seals.
 func mayBlock(command *shardpb.Command) bool {
 	switch command.Kind.(type) {
 	case *shardpb.Command_Write, *shardpb.Command_Decide, *shardpb.Command_Order, *shardpb.Command_Resolve, *shardpb.Command_Finish,
-		*shardpb.Command_Split:
+		*shardpb.Command_Split, *shardpb.Command_ChangeSeals:
 		return true
 	}
 	return false

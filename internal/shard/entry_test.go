@@ -199,7 +199,12 @@ func FuzzApply(f *testing.F) {
 func FuzzDecodeMetadata(f *testing.F) {
 	f.Add(decodeHex(f, goldenMetadata))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if machine, err := openMachine(nil, data, sealedResults{}); err == nil {
+		decoded, err := DecodeMetadata(data)
+		if err != nil {
+			return
+		}
+		if seals, err := importSeals(nil, decoded); err == nil {
+			machine := newMachine(nil, decoded, sealedResults{}, seals)
 			_, err = DecodeMetadata(encodeMetadata(machine.GetState(), &machine.results))
 			require.NoError(t, err)
 		}

@@ -34,6 +34,9 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 	if match := request.Precondition.GetIfNotPurged(); match != nil {
 		sums.operations += hashOperation('m', match.VersionTimestamp, match.CommittedAfter)
 	}
+	if request.Purge.GetSeal() {
+		sums.operations += hashOperation('s', 0, 0)
+	}
 	if name := request.Purge.GetName(); name != "" {
 		sums.operations += hashOperation('n', xxhash.Sum64String(name), 0)
 	}

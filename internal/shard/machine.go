@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -64,7 +65,7 @@ func Create(engine *lsm.Engine, node identity.NodeID, descriptors []*pb.ShardDes
 	if err != nil {
 		return nil, fmt.Errorf("create %d shards: %w", len(specs), err)
 	}
-	return openAll(trees, specs, new(sealedResults))
+	return openAll(trees, specs, new(sealedResults), nil)
 }
 
 func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTable) lsm.TreeSpec {
@@ -73,13 +74,14 @@ func makeTreeSpec(replicaID identity.ReplicaID, state *State, results *resultTab
 	}
 }
 
-func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults) ([]*Machine, error) {
+func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults, seals *sealset.Set) ([]*Machine, error) {
 	machines := make([]*Machine, len(trees))
 	for index, tree := range trees {
-		var err error
-		if machines[index], err = openMachine(tree, specs[index].Metadata, sealed.shareSegments()); err != nil {
+		decoded, err := DecodeMetadata(specs[index].Metadata)
+		if err != nil {
 			return nil, err
 		}
+		machines[index] = newMachine(tree, decoded, sealed.shareSegments(), seals)
 	}
 	return machines, nil
 }
@@ -87,20 +89,26 @@ func openAll(trees []*lsm.Tree, specs []lsm.TreeSpec, sealed *sealedResults) ([]
 // Open returns the machine of a recovered or installed tree, given its checkpoint's metadata.
 func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
 	var sealed sealedResults
-	if err := sealed.importSegments(tree.GetMetadataSegments()); err != nil {
+	if err := sealed.importSegments(slices.DeleteFunc(slices.Clone(tree.GetMetadataSegments()), sealset.IsSegment)); err != nil {
 		return nil, err
 	}
-	return openMachine(tree, metadata, sealed)
-}
-
-func openMachine(tree *lsm.Tree, metadata []byte, sealed sealedResults) (*Machine, error) {
 	decoded, err := DecodeMetadata(metadata)
 	if err != nil {
 		return nil, err
 	}
+	seals, err := importSeals(tree.GetMetadataSegments(), decoded)
+	if err != nil {
+		return nil, err
+	}
+	return newMachine(tree, decoded, sealed, seals), nil
+}
+
+// newMachine clips seals, because all parts of a split store the same segments.
+func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults, seals *sealset.Set) *Machine {
 	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
+	machine.state.Seals = seals.ClipTo(decoded.Shard.GetKeySpan())
 	machine.publishState()
-	return machine, nil
+	return machine
 }
 
 // GetState returns the state after the last Apply.
@@ -193,17 +201,18 @@ func importState(metadata *shardpb.Metadata) *State {
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
 		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
+		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp),
 	}
 	return state.indexRecords()
 }
 
-// encodeMetadata omits the sealed results.
+// encodeMetadata omits what is in segments: the sealed results and the seals.
 func encodeMetadata(state *State, results *resultTable) []byte {
 	metadata := &shardpb.Metadata{
 		FormatVersion: metadataFormatVersion, Shard: state.Descriptor, AppliedIndex: state.AppliedIndex, AppliedTerm: state.AppliedTerm,
 		HighestTimestamp: uint64(state.HighestTimestamp), GcThreshold: uint64(state.GCThreshold), GcPolicy: state.GCPolicy,
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
-		ExpiredRequests:  results.exportExpired(),
+		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp),
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 	}
 	encoded, err := metadata.MarshalVT()

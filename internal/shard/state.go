@@ -6,6 +6,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/shard/sealset"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
@@ -40,6 +41,9 @@ type State struct {
 	Rejoins Rejoins
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
+	// Seals holds the keys of the shard whose puts are refused. SealRemovalTimestamp is that of the last removal.
+	Seals                *sealset.Set
+	SealRemovalTimestamp hlc.Timestamp
 }
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or

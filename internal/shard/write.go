@@ -13,8 +13,8 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// applyPlainWrite is applyWrite without allocation, for a well-formed write that lies in the shard.
-// For any other write it returns false and changes nothing.
+// applyPlainWrite is applyWrite without allocation, for a well-formed write that lies in the shard
+// and puts no sealed key. For any other write it returns false and changes nothing.
 func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, needsResult bool, result *Result) bool {
 	write, isValid := readPlainWrite(body)
 	if !isValid || len(write.mutations) == 0 || machine.state.FindPending(write.id) != nil {
@@ -24,6 +24,9 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 	var next mutation
 	for remaining := write.mutations; len(remaining) > 0; {
 		if next, remaining, isValid = cutMutation(remaining); !isValid || !span.ContainsKey(next.key) {
+			return false
+		}
+		if seals := machine.state.Seals; seals != nil && !next.isDelete && seals.ContainsKey(next.key) {
 			return false
 		}
 	}
@@ -59,9 +62,12 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		result.setAnswer(id, stored.checkFingerprint(ComputeFingerprint(request)))
 		return nil
 	}
-	stored, err := machine.evaluateWrite(request, timestamp)
-	if err != nil {
-		return err
+	stored := storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED}
+	if !machine.state.putsSealedKey(request) {
+		var err error
+		if stored, err = machine.evaluateWrite(request, timestamp); err != nil {
+			return err
+		}
 	}
 	if stored.code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
 		if !ContainsWrite(span, request) {
@@ -174,6 +180,7 @@ func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.
 	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
 		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
 			Id: request.Id, Spans: request.RangeDeletes, Cutoff: request.Cutoff, CommitTimestamp: uint64(commit),
+			Seal: request.Purge.GetSeal(),
 			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
 		})
 	}

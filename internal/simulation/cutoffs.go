@@ -46,7 +46,7 @@ func (client *client) requestCutoff(spans []*pb.Span, done func(*pb.Response)) {
 
 // recordCutoffDeadline runs when a node receives its copy of request.
 func (cluster *cluster) recordCutoffDeadline(request *pb.Request) {
-	if write := request.Write; len(write.GetRangeDeletes()) > 0 && write.Cutoff == 0 {
+	if write := request.Write; len(write.GetRangeDeletes()) > 0 && write.Cutoff == 0 && !write.Purge.GetSeal() {
 		request = write.NewCutoffRequest()
 	}
 	if cutoff := request.GetTimestamp; cutoff != nil {

@@ -11,8 +11,9 @@ import (
 
 // history records the clients' calls for the checker.
 type history struct {
-	writes []*checker.Write
-	reads  []checker.Read
+	writes      []*checker.Write
+	reads       []checker.Read
+	sealChanges []*checker.SealChange
 	// acknowledged are the successful writes, in order of their responses.
 	acknowledged []*checker.Write
 	// timestamps are the commit, cutoff and read timestamps that clients have seen.
@@ -33,6 +34,9 @@ func (history *history) export() checker.History {
 	exported := checker.History{Reads: history.reads}
 	for _, write := range history.writes {
 		exported.Writes = append(exported.Writes, *write)
+	}
+	for _, change := range history.sealChanges {
+		exported.SealChanges = append(exported.SealChanges, *change)
 	}
 	return exported
 }
@@ -69,6 +73,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	if precondition := write.Precondition; precondition != nil {
 		record.Precondition = &checker.Precondition{Key: string(precondition.Key), Timestamp: precondition.IfTimestamp}
 	}
+	record.SealsSpans = write.Purge.GetSeal()
 	history.writes = append(history.writes, record)
 	history.activeCount++
 	finish := func(response *pb.Response) {
@@ -83,7 +88,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	switch {
 	case source == cutoffFromServer:
 		client.startCall(&pb.Request{Write: write}, deadline, finish)
-	case record.HasDefaultCutoff:
+	case record.HasDefaultCutoff && !record.SealsSpans:
 		client.requestCutoff(write.RangeDeletes, func(response *pb.Response) {
 			if response.Error != nil {
 				finish(response)
@@ -101,7 +106,7 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Response) {
 	history := &cluster.history
 	history.activeCount--
-	record.EndTime = cluster.getTime()
+	record.EndTime, record.IsRefusedBySeal = cluster.getTime(), response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED
 	switch code := response.Error.GetCode(); {
 	case response.Error == nil:
 		record.Outcome, record.Commit = checker.OutcomeAcknowledged, response.Write.CommitTimestamp
@@ -111,7 +116,7 @@ func (cluster *cluster) recordOutcome(record *checker.Write, response *pb.Respon
 		record.Cutoff = response.Write.Cutoff
 		history.acknowledged = append(history.acknowledged, record)
 		history.timestamps = append(history.timestamps, cmp.Or(record.Cutoff, record.Commit), record.Commit)
-	case record.StartTime < cluster.writeDuplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+	case record.StartTime < cluster.writeDuplicationEnd && code != pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && !record.IsRefusedBySeal:
 		// A refusal covers one delivery of an attempt, and the network may have made a second.
 	case code != pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && code != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		record.Outcome = checker.OutcomeNotApplied

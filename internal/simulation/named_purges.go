@@ -176,7 +176,7 @@ func (runs *namedRuns) handleResponse(response *pb.Response) {
 // rankFailure is the higher, the less failure excludes that the write was applied.
 func rankFailure(failure *pb.Error) int {
 	switch failure.Code {
-	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
+	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, pb.ErrorCode_ERROR_CODE_SEALED:
 		return 0
 	case pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 		return 2

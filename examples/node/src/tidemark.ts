@@ -168,7 +168,7 @@ export class Tidemark {
       }
       mayHaveApplied ||= outcome.code === "OUTCOME_UNKNOWN";
       if (!RETRYABLE_CODES.has(outcome.code) || Date.now() >= deadline) {
-        const holdsForEveryAttempt = ["ABORTED", "PRECONDITION_FAILED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
+        const holdsForEveryAttempt = ["ABORTED", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
         throw mayHaveApplied && !holdsForEveryAttempt ? new TidemarkError("OUTCOME_UNKNOWN", outcome.message) : outcome;
       }
       this.nodeIndex = (nodeIndex + 1) % this.nodes.length;

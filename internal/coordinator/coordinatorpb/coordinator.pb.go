@@ -38,7 +38,7 @@ type ShardRequest struct {
 	Term       uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// Serve a direct write, get or scan.
 	Request *tidemarkpb.Request `protobuf:"bytes,7,opt,name=request,proto3" json:"request,omitempty"`
-	// Log a Prepare, Order, Resolve or Cancel.
+	// Log a Prepare, Order, Resolve, Cancel, GCPolicy or ChangeSeals.
 	Command *shardpb.Command `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
 	// Return the timestamp of a latest read of the shard's keys in [key, end).
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
@@ -57,6 +57,10 @@ type ShardRequest struct {
 	// Fail while a cross-shard write that was logged at or below this timestamp is undecided. Otherwise
 	// return the highest timestamp of an undecided one, or zero.
 	CheckDecidedThrough uint64 `protobuf:"fixed64,30,opt,name=check_decided_through,json=checkDecidedThrough,proto3" json:"check_decided_through,omitempty"`
+	// Fail while a matching put is prepared. Otherwise return the shard's timestamp.
+	CheckPreparedPuts *PreparedPutQuery `protobuf:"bytes,40,opt,name=check_prepared_puts,json=checkPreparedPuts,proto3" json:"check_prepared_puts,omitempty"`
+	// Return the first seals in this span, which starts at key.
+	ListSeals *tidemarkpb.Span `protobuf:"bytes,41,opt,name=list_seals,json=listSeals,proto3" json:"list_seals,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -214,6 +218,20 @@ func (x *ShardRequest) GetCheckDecidedThrough() uint64 {
 	return 0
 }
 
+func (x *ShardRequest) GetCheckPreparedPuts() *PreparedPutQuery {
+	if x != nil {
+		return x.CheckPreparedPuts
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetListSeals() *tidemarkpb.Span {
+	if x != nil {
+		return x.ListSeals
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
@@ -228,6 +246,59 @@ func (x *ShardRequest) GetRelay() *Relay {
 	return nil
 }
 
+// PreparedPutQuery matches the puts in spans that were prepared at or below through.
+type PreparedPutQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*tidemarkpb.Span     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Through       uint64                 `protobuf:"fixed64,2,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PreparedPutQuery) Reset() {
+	*x = PreparedPutQuery{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PreparedPutQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PreparedPutQuery) ProtoMessage() {}
+
+func (x *PreparedPutQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PreparedPutQuery.ProtoReflect.Descriptor instead.
+func (*PreparedPutQuery) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PreparedPutQuery) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *PreparedPutQuery) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
 // ResultQuery names a write. The hashes are as in WriteResult.
 type ResultQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +311,7 @@ type ResultQuery struct {
 
 func (x *ResultQuery) Reset() {
 	*x = ResultQuery{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +323,7 @@ func (x *ResultQuery) String() string {
 func (*ResultQuery) ProtoMessage() {}
 
 func (x *ResultQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[1]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +336,7 @@ func (x *ResultQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultQuery.ProtoReflect.Descriptor instead.
 func (*ResultQuery) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{1}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ResultQuery) GetId() *tidemarkpb.RequestId {
@@ -301,7 +372,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +384,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[2]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +397,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{2}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -356,13 +427,14 @@ type ShardResponse struct {
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
 	IsInProgress  bool                 `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
 	VoterReport   *storepb.VoterReport `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	Seals         []*tidemarkpb.Span   `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +446,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +459,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -439,6 +511,13 @@ func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
 	return nil
 }
 
+func (x *ShardResponse) GetSeals() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Seals
+	}
+	return nil
+}
+
 // VoterRequests has the requests with get_voter_report that one cycle made for a node.
 type VoterRequests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +530,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +542,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +555,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -503,7 +582,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +594,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +607,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -550,7 +629,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +641,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +654,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -603,7 +682,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x80\x06\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x8d\a\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -625,9 +704,15 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x16check_receipts_through\x18\f \x01(\x06R\x14checkReceiptsThrough\x12E\n" +
 	"\vfind_result\x18\x14 \x01(\v2$.tidemark.coordinator.v1.ResultQueryR\n" +
 	"findResult\x122\n" +
-	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12\x1c\n" +
+	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12Y\n" +
+	"\x13check_prepared_puts\x18( \x01(\v2).tidemark.coordinator.v1.PreparedPutQueryR\x11checkPreparedPuts\x120\n" +
+	"\n" +
+	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
-	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"{\n" +
+	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
+	"\x10PreparedPutQuery\x12'\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\"{\n" +
 	"\vResultQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12%\n" +
 	"\x0eoperation_hash\x18\x02 \x01(\aR\roperationHash\x12\x1d\n" +
@@ -635,7 +720,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc0\x02\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xe9\x02\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -644,7 +729,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
-	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\"z\n" +
+	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
+	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\"z\n" +
 	"\rVoterRequests\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
@@ -667,42 +753,48 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),         // 0: tidemark.coordinator.v1.ShardRequest
-	(*ResultQuery)(nil),          // 1: tidemark.coordinator.v1.ResultQuery
-	(*Relay)(nil),                // 2: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),        // 3: tidemark.coordinator.v1.ShardResponse
-	(*VoterRequests)(nil),        // 4: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),       // 5: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                // 6: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),   // 7: tidemark.v1.Request
-	(*shardpb.Command)(nil),      // 8: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil), // 9: tidemark.v1.RequestId
-	(*tidemarkpb.Error)(nil),     // 10: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),     // 11: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),  // 12: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),  // 13: tidemark.store.v1.VoterReport
+	(*PreparedPutQuery)(nil),     // 1: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),          // 2: tidemark.coordinator.v1.ResultQuery
+	(*Relay)(nil),                // 3: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),        // 4: tidemark.coordinator.v1.ShardResponse
+	(*VoterRequests)(nil),        // 5: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),       // 6: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                // 7: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),   // 8: tidemark.v1.Request
+	(*shardpb.Command)(nil),      // 9: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil), // 10: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),      // 11: tidemark.v1.Span
+	(*tidemarkpb.Error)(nil),     // 12: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),     // 13: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),  // 14: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),  // 15: tidemark.store.v1.VoterReport
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	7,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	8,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	9,  // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
-	1,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
-	2,  // 4: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	9,  // 5: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	10, // 6: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	11, // 7: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	12, // 8: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	13, // 9: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	0,  // 10: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	3,  // 11: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	11, // 12: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	9,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	10, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	2,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
+	1,  // 4: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
+	11, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	3,  // 6: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	11, // 7: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	10, // 8: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	12, // 9: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	13, // 10: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	14, // 11: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	15, // 12: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	11, // 13: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	0,  // 14: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	4,  // 15: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	13, // 16: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -716,7 +808,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

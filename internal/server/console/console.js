@@ -263,6 +263,11 @@ function renderState(state) {
     ["Readable from", (hold) => (hold.is_pending ? "not confirmed yet" : formatDate(hold.start_time)), "short"],
     ["Ends", (hold) => (hold.expiration_time ? formatDate(hold.expiration_time) : "when released"), "short"],
     ["Created by", (hold) => hold.principal || UNKNOWN]]);
+  if (state.seals) {
+    findElement("#seals").hidden = !state.seals.spans && !state.seals.is_partial;
+    const advice = state.seals.is_partial ? " This list is incomplete; run “tidemark seal list”." : "";
+    renderTable("seals", state.seals.spans, `Puts in these spans are refused.${advice}`, [["Span", (span) => span, "key"]]);
+  }
 }
 
 /** Returns the JSON at path, or throws an error whose message is a sentence for the page. @param {string} path */

@@ -42,6 +42,7 @@ type Command struct {
 	//	*Command_Order
 	//	*Command_Cancel
 	//	*Command_FinishSplit
+	//	*Command_ChangeSeals
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +220,15 @@ func (x *Command) GetFinishSplit() *FinishSplit {
 	return nil
 }
 
+func (x *Command) GetChangeSeals() *ChangeSeals {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ChangeSeals); ok {
+			return x.ChangeSeals
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -285,6 +295,10 @@ type Command_FinishSplit struct {
 	FinishSplit *FinishSplit `protobuf:"bytes,21,opt,name=finish_split,json=finishSplit,proto3,oneof"`
 }
 
+type Command_ChangeSeals struct {
+	ChangeSeals *ChangeSeals `protobuf:"bytes,24,opt,name=change_seals,json=changeSeals,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Prepare) isCommand_Kind() {}
@@ -314,6 +328,8 @@ func (*Command_Order) isCommand_Kind() {}
 func (*Command_Cancel) isCommand_Kind() {}
 
 func (*Command_FinishSplit) isCommand_Kind() {}
+
+func (*Command_ChangeSeals) isCommand_Kind() {}
 
 // Prepare logs a participant's part of a cross-shard write. The shard keeps what lies in its own
 // span, and a duplicate keeps its first timestamp.
@@ -417,8 +433,10 @@ type Decide struct {
 	HighestPrepareTimestamp uint64 `protobuf:"fixed64,3,opt,name=highest_prepare_timestamp,json=highestPrepareTimestamp,proto3" json:"highest_prepare_timestamp,omitempty"`
 	// Unset only in entries of older releases, whose commit also applies the home shard's part and adds the receipt.
 	DefersResolution bool `protobuf:"varint,4,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For an abort: a participant has refused a sealed key, so the result is SEALED.
+	IsSealed      bool `protobuf:"varint,8,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -475,6 +493,13 @@ func (x *Decide) GetHighestPrepareTimestamp() uint64 {
 func (x *Decide) GetDefersResolution() bool {
 	if x != nil {
 		return x.DefersResolution
+	}
+	return false
+}
+
+func (x *Decide) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
 	}
 	return false
 }
@@ -715,6 +740,69 @@ func (x *Cancel) GetGeneration() uint64 {
 	return 0
 }
 
+// ChangeSeals seals or unseals the keys of spans that lie in the shard.
+type ChangeSeals struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Spans     []*tidemarkpb.Span     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	IsRemoval bool                   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// The command fails with ABORTED if an opposite change was logged above this timestamp: for a removal, a seal
+	// of one of its keys, and otherwise any removal.
+	Fence         uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeSeals) Reset() {
+	*x = ChangeSeals{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeSeals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeSeals) ProtoMessage() {}
+
+func (x *ChangeSeals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeSeals.ProtoReflect.Descriptor instead.
+func (*ChangeSeals) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangeSeals) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *ChangeSeals) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *ChangeSeals) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // AdvanceGC raises the GC threshold, which stays below every pending and prepared write and obeys
 // the shard's GCPolicy, and evicts the results of expired requests.
 type AdvanceGC struct {
@@ -729,7 +817,7 @@ type AdvanceGC struct {
 
 func (x *AdvanceGC) Reset() {
 	*x = AdvanceGC{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +829,7 @@ func (x *AdvanceGC) String() string {
 func (*AdvanceGC) ProtoMessage() {}
 
 func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +842,7 @@ func (x *AdvanceGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceGC.ProtoReflect.Descriptor instead.
 func (*AdvanceGC) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdvanceGC) GetThreshold() uint64 {
@@ -789,7 +877,7 @@ type GCPolicy struct {
 
 func (x *GCPolicy) Reset() {
 	*x = GCPolicy{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +889,7 @@ func (x *GCPolicy) String() string {
 func (*GCPolicy) ProtoMessage() {}
 
 func (x *GCPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +902,7 @@ func (x *GCPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCPolicy.ProtoReflect.Descriptor instead.
 func (*GCPolicy) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GCPolicy) GetVersion() uint64 {
@@ -865,7 +953,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +965,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +978,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldRecord) GetHold() *tidemarkpb.Hold {
@@ -927,7 +1015,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1027,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1040,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -987,7 +1075,7 @@ type FinishSplit struct {
 
 func (x *FinishSplit) Reset() {
 	*x = FinishSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1087,7 @@ func (x *FinishSplit) String() string {
 func (*FinishSplit) ProtoMessage() {}
 
 func (x *FinishSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1100,7 @@ func (x *FinishSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishSplit.ProtoReflect.Descriptor instead.
 func (*FinishSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishSplit) GetIndex() uint64 {
@@ -1035,7 +1123,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1135,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1148,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChangeReplicas) GetGeneration() uint64 {
@@ -1095,7 +1183,7 @@ type ReleaseReceipts struct {
 
 func (x *ReleaseReceipts) Reset() {
 	*x = ReleaseReceipts{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1195,7 @@ func (x *ReleaseReceipts) String() string {
 func (*ReleaseReceipts) ProtoMessage() {}
 
 func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1208,7 @@ func (x *ReleaseReceipts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseReceipts.ProtoReflect.Descriptor instead.
 func (*ReleaseReceipts) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleaseReceipts) GetThroughCommitTimestamp() uint64 {
@@ -1140,7 +1228,7 @@ type SetClusterVersion struct {
 
 func (x *SetClusterVersion) Reset() {
 	*x = SetClusterVersion{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1240,7 @@ func (x *SetClusterVersion) String() string {
 func (*SetClusterVersion) ProtoMessage() {}
 
 func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1253,7 @@ func (x *SetClusterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterVersion.ProtoReflect.Descriptor instead.
 func (*SetClusterVersion) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetClusterVersion) GetVersion() uint32 {
@@ -1187,7 +1275,7 @@ type Rejoin struct {
 
 func (x *Rejoin) Reset() {
 	*x = Rejoin{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1287,7 @@ func (x *Rejoin) String() string {
 func (*Rejoin) ProtoMessage() {}
 
 func (x *Rejoin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1300,7 @@ func (x *Rejoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejoin.ProtoReflect.Descriptor instead.
 func (*Rejoin) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rejoin) GetReplicaId() uint64 {
@@ -1234,7 +1322,7 @@ type RejoinRecord struct {
 
 func (x *RejoinRecord) Reset() {
 	*x = RejoinRecord{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1334,7 @@ func (x *RejoinRecord) String() string {
 func (*RejoinRecord) ProtoMessage() {}
 
 func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1347,7 @@ func (x *RejoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRecord.ProtoReflect.Descriptor instead.
 func (*RejoinRecord) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RejoinRecord) GetReplicaId() uint64 {
@@ -1288,7 +1376,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1388,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1401,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1338,7 +1426,7 @@ type PendingWrite struct {
 	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Set once the write has committed.
 	CommitTimestamp uint64 `protobuf:"fixed64,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	// Set once the write has aborted: ABORTED or PRECONDITION_FAILED.
+	// Set once the write has aborted: ABORTED, PRECONDITION_FAILED or SEALED.
 	Error *tidemarkpb.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// That of the Decide.
 	DefersResolution bool `protobuf:"varint,5,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
@@ -1348,7 +1436,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1448,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1461,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1428,7 +1516,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1528,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1541,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1504,13 +1592,15 @@ type Receipt struct {
 	ErasureDeadline uint64 `protobuf:"fixed64,7,opt,name=erasure_deadline,json=erasureDeadline,proto3" json:"erasure_deadline,omitempty"`
 	// The timestamp of the Finish that added the receipt, if one did. The directory does not store it.
 	FinishTimestamp uint64 `protobuf:"fixed64,10,opt,name=finish_timestamp,json=finishTimestamp,proto3" json:"finish_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of PurgeOptions.
+	Seal          bool `protobuf:"varint,12,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1612,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1625,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1594,6 +1684,13 @@ func (x *Receipt) GetFinishTimestamp() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetSeal() bool {
+	if x != nil {
+		return x.Seal
+	}
+	return false
+}
+
 // Metadata is the part of a checkpoint that is neither a table nor a tombstone.
 type Metadata struct {
 	state            protoimpl.MessageState      `protogen:"open.v1"`
@@ -1616,13 +1713,17 @@ type Metadata struct {
 	GcPolicy      *GCPolicy       `protobuf:"bytes,15,opt,name=gc_policy,json=gcPolicy,proto3" json:"gc_policy,omitempty"`
 	// Sorted by client ID.
 	ExpiredRequests []*ExpiredRequests `protobuf:"bytes,16,rep,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The seals, in key order. They may extend past the shard's span, and do not apply there.
+	SealBlocks [][]byte `protobuf:"bytes,24,rep,name=seal_blocks,json=sealBlocks,proto3" json:"seal_blocks,omitempty"`
+	// The timestamp of the last ChangeSeals that was a removal.
+	SealRemovalTimestamp uint64 `protobuf:"fixed64,25,opt,name=seal_removal_timestamp,json=sealRemovalTimestamp,proto3" json:"seal_removal_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1735,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1748,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1762,6 +1863,20 @@ func (x *Metadata) GetExpiredRequests() []*ExpiredRequests {
 	return nil
 }
 
+func (x *Metadata) GetSealBlocks() [][]byte {
+	if x != nil {
+		return x.SealBlocks
+	}
+	return nil
+}
+
+func (x *Metadata) GetSealRemovalTimestamp() uint64 {
+	if x != nil {
+		return x.SealRemovalTimestamp
+	}
+	return 0
+}
+
 // ExpiredRequests refuses the IDs of one client that exceed neither bound. Their results may have been evicted.
 type ExpiredRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1774,7 +1889,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1901,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1914,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -1836,7 +1951,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1963,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1976,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -1899,7 +2014,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2026,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2039,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -1976,7 +2091,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2103,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2116,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2057,7 +2172,7 @@ var File_internal_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xaa\a\n" +
+	"\"internal/shard/shardpb/shard.proto\x12\x11tidemark.shard.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\"\xef\a\n" +
 	"\aCommand\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestH\x00R\x05write\x126\n" +
 	"\aprepare\x18\x02 \x01(\v2\x1a.tidemark.shard.v1.PrepareH\x00R\aprepare\x123\n" +
@@ -2075,7 +2190,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rset_gc_policy\x18\f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyH\x00R\vsetGcPolicy\x120\n" +
 	"\x05order\x18\x0f \x01(\v2\x18.tidemark.shard.v1.OrderH\x00R\x05order\x123\n" +
 	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
-	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplitB\x06\n" +
+	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplit\x12C\n" +
+	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSealsB\x06\n" +
 	"\x04kind\"\xe1\x01\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
@@ -2083,12 +2199,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
 	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\x127\n" +
-	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\"\xb1\x01\n" +
+	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\"\xce\x01\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
 	"\x19highest_prepare_timestamp\x18\x03 \x01(\x06R\x17highestPrepareTimestamp\x12+\n" +
-	"\x11defers_resolution\x18\x04 \x01(\bR\x10defersResolution\"{\n" +
+	"\x11defers_resolution\x18\x04 \x01(\bR\x10defersResolution\x12\x1b\n" +
+	"\tis_sealed\x18\b \x01(\bR\bisSealed\"{\n" +
 	"\x05Order\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1a.tidemark.shard.v1.ResolveR\aresolve\x12<\n" +
 	"\x10participant_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x0fparticipantSpan\"\x80\x01\n" +
@@ -2106,7 +2223,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"V\n" +
+	"generation\"k\n" +
+	"\vChangeSeals\x12'\n" +
+	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\"V\n" +
 	"\tAdvanceGC\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\x12+\n" +
 	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\"\x99\x02\n" +
@@ -2161,7 +2283,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\x127\n" +
-	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\"\xa5\x02\n" +
+	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\"\xb9\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
@@ -2171,7 +2293,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tprincipal\x18\x06 \x01(\tR\tprincipal\x12)\n" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
-	" \x01(\x06R\x0ffinishTimestamp\"\xcc\x06\n" +
+	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
+	"\x04seal\x18\f \x01(\bR\x04seal\"\xa3\a\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2189,7 +2312,10 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arejoins\x18\r \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\x12F\n" +
 	"\x0epending_splits\x18\x0e \x03(\v2\x1f.tidemark.shard.v1.PendingSplitR\rpendingSplits\x128\n" +
 	"\tgc_policy\x18\x0f \x01(\v2\x1b.tidemark.shard.v1.GCPolicyR\bgcPolicy\x12M\n" +
-	"\x10expired_requests\x18\x10 \x03(\v2\".tidemark.shard.v1.ExpiredRequestsR\x0fexpiredRequests\"h\n" +
+	"\x10expired_requests\x18\x10 \x03(\v2\".tidemark.shard.v1.ExpiredRequestsR\x0fexpiredRequests\x12\x1f\n" +
+	"\vseal_blocks\x18\x18 \x03(\fR\n" +
+	"sealBlocks\x124\n" +
+	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\"h\n" +
 	"\x0fExpiredRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -2225,7 +2351,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2234,83 +2360,86 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolve)(nil),                      // 4: tidemark.shard.v1.Resolve
 	(*Finish)(nil),                       // 5: tidemark.shard.v1.Finish
 	(*Cancel)(nil),                       // 6: tidemark.shard.v1.Cancel
-	(*AdvanceGC)(nil),                    // 7: tidemark.shard.v1.AdvanceGC
-	(*GCPolicy)(nil),                     // 8: tidemark.shard.v1.GCPolicy
-	(*HoldRecord)(nil),                   // 9: tidemark.shard.v1.HoldRecord
-	(*Split)(nil),                        // 10: tidemark.shard.v1.Split
-	(*FinishSplit)(nil),                  // 11: tidemark.shard.v1.FinishSplit
-	(*ChangeReplicas)(nil),               // 12: tidemark.shard.v1.ChangeReplicas
-	(*ReleaseReceipts)(nil),              // 13: tidemark.shard.v1.ReleaseReceipts
-	(*SetClusterVersion)(nil),            // 14: tidemark.shard.v1.SetClusterVersion
-	(*Rejoin)(nil),                       // 15: tidemark.shard.v1.Rejoin
-	(*RejoinRecord)(nil),                 // 16: tidemark.shard.v1.RejoinRecord
-	(*Membership)(nil),                   // 17: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 18: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 19: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 20: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 21: tidemark.shard.v1.Metadata
-	(*ExpiredRequests)(nil),              // 22: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 23: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 24: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 25: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 26: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 27: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 28: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 29: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 30: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 31: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 32: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 33: tidemark.v1.ErrorCode
+	(*ChangeSeals)(nil),                  // 7: tidemark.shard.v1.ChangeSeals
+	(*AdvanceGC)(nil),                    // 8: tidemark.shard.v1.AdvanceGC
+	(*GCPolicy)(nil),                     // 9: tidemark.shard.v1.GCPolicy
+	(*HoldRecord)(nil),                   // 10: tidemark.shard.v1.HoldRecord
+	(*Split)(nil),                        // 11: tidemark.shard.v1.Split
+	(*FinishSplit)(nil),                  // 12: tidemark.shard.v1.FinishSplit
+	(*ChangeReplicas)(nil),               // 13: tidemark.shard.v1.ChangeReplicas
+	(*ReleaseReceipts)(nil),              // 14: tidemark.shard.v1.ReleaseReceipts
+	(*SetClusterVersion)(nil),            // 15: tidemark.shard.v1.SetClusterVersion
+	(*Rejoin)(nil),                       // 16: tidemark.shard.v1.Rejoin
+	(*RejoinRecord)(nil),                 // 17: tidemark.shard.v1.RejoinRecord
+	(*Membership)(nil),                   // 18: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 19: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 20: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 21: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 22: tidemark.shard.v1.Metadata
+	(*ExpiredRequests)(nil),              // 23: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 24: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 25: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 26: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 27: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 28: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 29: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 30: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 31: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 32: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 33: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 34: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	26, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	27, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
 	5,  // 4: tidemark.shard.v1.Command.finish:type_name -> tidemark.shard.v1.Finish
-	7,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
-	10, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
-	12, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
-	13, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
-	14, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
-	15, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
-	8,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	8,  // 5: tidemark.shard.v1.Command.advance_gc:type_name -> tidemark.shard.v1.AdvanceGC
+	11, // 6: tidemark.shard.v1.Command.split:type_name -> tidemark.shard.v1.Split
+	13, // 7: tidemark.shard.v1.Command.change_replicas:type_name -> tidemark.shard.v1.ChangeReplicas
+	14, // 8: tidemark.shard.v1.Command.release_receipts:type_name -> tidemark.shard.v1.ReleaseReceipts
+	15, // 9: tidemark.shard.v1.Command.set_cluster_version:type_name -> tidemark.shard.v1.SetClusterVersion
+	16, // 10: tidemark.shard.v1.Command.rejoin:type_name -> tidemark.shard.v1.Rejoin
+	9,  // 11: tidemark.shard.v1.Command.set_gc_policy:type_name -> tidemark.shard.v1.GCPolicy
 	3,  // 12: tidemark.shard.v1.Command.order:type_name -> tidemark.shard.v1.Order
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
-	11, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
-	26, // 15: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	27, // 16: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
-	4,  // 17: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	28, // 18: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	27, // 19: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	27, // 20: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	27, // 21: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	9,  // 22: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	29, // 23: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	30, // 24: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	31, // 25: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	16, // 26: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	26, // 27: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	32, // 28: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	26, // 29: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	27, // 30: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	28, // 31: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	31, // 32: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	18, // 33: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	19, // 34: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	20, // 35: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	24, // 36: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	16, // 37: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	23, // 38: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
-	8,  // 39: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	22, // 40: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	25, // 41: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	33, // 42: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	12, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
+	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
+	27, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	28, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	4,  // 18: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
+	29, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	28, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	28, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	28, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	29, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
+	30, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	31, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	32, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	17, // 28: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	27, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	33, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	27, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	28, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	29, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	32, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	19, // 35: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	20, // 36: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	21, // 37: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	25, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	17, // 39: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	24, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	9,  // 41: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	23, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	26, // 43: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	34, // 44: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2334,6 +2463,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 		(*Command_Order)(nil),
 		(*Command_Cancel)(nil),
 		(*Command_FinishSplit)(nil),
+		(*Command_ChangeSeals)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2341,7 +2471,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

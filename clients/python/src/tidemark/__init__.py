@@ -15,6 +15,7 @@ from tidemark._errors import (
     OverloadedError,
     PermissionDeniedError,
     PreconditionFailedError,
+    SealedError,
     TidemarkError,
     UnavailableError,
 )
@@ -41,6 +42,7 @@ __all__ = [
     "PreconditionFailedError",
     "Purge",
     "Row",
+    "SealedError",
     "Span",
     "TidemarkError",
     "UnavailableError",

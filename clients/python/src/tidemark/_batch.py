@@ -49,6 +49,11 @@ class Batch:
         self._request.purge.allow_large = True
         return self
 
+    def seal_spans(self) -> Self:
+        """Seal the spans before the cutoff is fixed, so that they stay empty. The batch must have only range deletes, and no cutoff."""
+        self._request.purge.seal = True
+        return self
+
     def require_timestamp(self, key: Key, timestamp: int) -> Self:
         """Apply the batch only if the visible version of key has this timestamp."""
         return self._set_precondition(

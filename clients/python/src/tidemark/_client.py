@@ -2,6 +2,7 @@
 
 import copy
 import math
+import secrets
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -100,8 +101,10 @@ class Client:
         """Remove key."""
         return self.write(Batch().delete(key))
 
-    def delete_range(self, *spans: Span, cutoff: int | datetime | EllipsisType = ..., name: str | EllipsisType = ...) -> WriteResult:
-        """Atomically remove the versions in spans at or below cutoff. See Batch.set_cutoff and Batch.set_purge_name.
+    def delete_range(
+        self, *spans: Span, cutoff: int | datetime | EllipsisType = ..., name: str | EllipsisType = ..., seal: bool = False
+    ) -> WriteResult:
+        """Atomically remove the versions in spans at or below cutoff. See Batch.set_cutoff, Batch.set_purge_name and Batch.seal_spans.
 
         Omit cutoff to cover every write acknowledged before the call. None is refused, since it may be a missing setting.
         """
@@ -112,6 +115,8 @@ class Client:
             batch.set_cutoff(cutoff)
         if not isinstance(name, EllipsisType):
             batch.set_purge_name(name)
+        if check_type("seal", seal, bool):
+            batch.seal_spans()
         return self.write(batch)
 
     def write(self, batch: Batch) -> WriteResult:
@@ -121,7 +126,7 @@ class Client:
         request = copy.deepcopy(check_type("batch", batch, Batch)._request)
         _check_batch_size(request)
         try:
-            if request.range_deletes and not request.cutoff:
+            if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time)
             while True:
                 # AttemptError means that no attempt with this ID will apply.
@@ -277,6 +282,36 @@ class Client:
                     return purge
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
+
+    def create_seal(self, span: Span) -> int:
+        """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
+
+        After UnavailableError, any part of span may be sealed; repeat the call.
+        """
+        return self._change_seal("Purges/CreateSeal", span)
+
+    def remove_seal(self, span: Span) -> None:
+        """Unseal every key of span, whichever calls sealed it. After UnavailableError, any part of span may be unsealed."""
+        self._change_seal("Purges/RemoveSeal", span)
+
+    def _change_seal(self, method: str, span: Span) -> int:
+        request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
+        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
+        return self._connection.call_method(method, request, purges_pb2.SealResponse, Retry(self._timeout)).timestamp
+
+    def list_seals(self, span: Span) -> list[Span]:
+        """Return the sealed keys of span, as sorted spans that neither overlap nor touch."""
+        request = purges_pb2.ListSealsRequest(span=encode_span(span))
+        seals: list[kv_pb2.Span] = []
+        while True:
+            page = self._read_message("Purges/ListSeals", request, purges_pb2.ListSealsResponse)
+            if seals and page.seals and seals[-1].end == page.seals[0].start:
+                page.seals[0].start, page.seals[0].unbounded_start = seals[-1].start, seals[-1].unbounded_start
+                seals.pop()
+            seals += page.seals
+            if not page.HasField("remaining_span"):
+                return [decode_span(seal) for seal in seals]
+            request.span.CopyFrom(page.remaining_span)
 
     def _read_message(self, method: str, request: Message, response_type: type[Response]) -> Response:
         return self._connection.call_method(method, request, response_type, Retry(self._timeout))

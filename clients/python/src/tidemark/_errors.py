@@ -22,6 +22,10 @@ class PreconditionFailedError(TidemarkError):
     """The precondition of the batch did not hold."""
 
 
+class SealedError(TidemarkError):
+    """The batch puts a key of a sealed span."""
+
+
 class BelowGCThresholdError(TidemarkError):
     """The read timestamp is older than the retained history."""
 

@@ -14,6 +14,7 @@ from tidemark.proto import kv_pb2
 _FINAL_ERRORS: dict[int, type[_errors.TidemarkError]] = {
     kv_pb2.ERROR_CODE_INVALID_ARGUMENT: _errors.InvalidArgumentError,
     kv_pb2.ERROR_CODE_PRECONDITION_FAILED: _errors.PreconditionFailedError,
+    kv_pb2.ERROR_CODE_SEALED: _errors.SealedError,
     kv_pb2.ERROR_CODE_BELOW_GC_THRESHOLD: _errors.BelowGCThresholdError,
     kv_pb2.ERROR_CODE_REQUEST_EXPIRED: _errors.OutcomeUnknownError,
     kv_pb2.ERROR_CODE_DISK_FULL: _errors.DiskFullError,
@@ -54,7 +55,7 @@ class Retry:
         """Return when the next attempt is due. Raise the failure if it is final, or if the deadline comes first."""
         if failure.code == kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN:
             self.may_have_applied = True
-        elif failure.code in (kv_pb2.ERROR_CODE_PRECONDITION_FAILED, kv_pb2.ERROR_CODE_ABORTED):
+        elif failure.code in (kv_pb2.ERROR_CODE_PRECONDITION_FAILED, kv_pb2.ERROR_CODE_SEALED, kv_pb2.ERROR_CODE_ABORTED):
             # The cluster records these results under the request ID, so they hold for every attempt.
             self.may_have_applied = False
         delay = random.uniform(self._backoff / 2, self._backoff)

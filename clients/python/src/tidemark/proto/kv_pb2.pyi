@@ -23,6 +23,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_DISK_FULL: _ClassVar[ErrorCode]
     ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
     ERROR_CODE_CUTOFF_TIMEOUT: _ClassVar[ErrorCode]
+    ERROR_CODE_SEALED: _ClassVar[ErrorCode]
 
 class ReplicaRole(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -45,6 +46,7 @@ ERROR_CODE_CONFLICT: ErrorCode
 ERROR_CODE_DISK_FULL: ErrorCode
 ERROR_CODE_PERMISSION_DENIED: ErrorCode
 ERROR_CODE_CUTOFF_TIMEOUT: ErrorCode
+ERROR_CODE_SEALED: ErrorCode
 REPLICA_ROLE_VOTER: ReplicaRole
 REPLICA_ROLE_LEARNER: ReplicaRole
 REPLICA_ROLE_INCOMING: ReplicaRole
@@ -125,20 +127,22 @@ class WriteRequest(_message.Message):
     def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_TIMEOUT_NANOSECONDS_FIELD_NUMBER: _ClassVar[int]
     REQUIRES_CLAIM_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_ARGUMENT_FIELD_NUMBER: _ClassVar[int]
+    SEAL_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_large: bool
     principal: str
     cutoff_timeout_nanoseconds: int
     requires_claim: bool
     cutoff_argument: str
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ...) -> None: ...
+    seal: bool
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")

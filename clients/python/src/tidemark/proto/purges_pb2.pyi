@@ -165,6 +165,34 @@ class ReleaseHoldRequest(_message.Message):
     name: str
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
+class SealRequest(_message.Message):
+    __slots__ = ("span", "id")
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    span: _kv_pb2.Span
+    id: _kv_pb2.RequestId
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ...) -> None: ...
+
+class SealResponse(_message.Message):
+    __slots__ = ("timestamp",)
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    timestamp: int
+    def __init__(self, timestamp: _Optional[int] = ...) -> None: ...
+
+class ListSealsRequest(_message.Message):
+    __slots__ = ("span",)
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    span: _kv_pb2.Span
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ...) -> None: ...
+
+class ListSealsResponse(_message.Message):
+    __slots__ = ("seals", "remaining_span")
+    SEALS_FIELD_NUMBER: _ClassVar[int]
+    REMAINING_SPAN_FIELD_NUMBER: _ClassVar[int]
+    seals: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Span]
+    remaining_span: _kv_pb2.Span
+    def __init__(self, seals: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., remaining_span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ...) -> None: ...
+
 class GCHold(_message.Message):
     __slots__ = ("id", "timestamp", "expiration_timestamp", "principal")
     ID_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,82 @@
+package checker
+
+import (
+	"slices"
+	"time"
+)
+
+// SealChange is one call that seals or unseals a span, including its retries.
+type SealChange struct {
+	StartTime, EndTime time.Duration
+	Span               Span
+	IsRemoval          bool
+	// Unless IsAcknowledged is set, the call may change any part of the span at any later time.
+	IsAcknowledged bool
+	// Timestamp is the one that a creation returned.
+	Timestamp uint64
+}
+
+// sealHistory is every change of seals in a complete history.
+type sealHistory []SealChange
+
+// checkSeals checks that no put commits under a seal, and that only a seal makes a write fail as sealed.
+func (checker *Checker) checkSeals(history History) {
+	changes := sealHistory(slices.Clone(history.SealChanges))
+	for _, write := range history.Writes {
+		for _, span := range write.RangeDeletes {
+			if write.SealsSpans {
+				isAcknowledged := write.Outcome == OutcomeAcknowledged
+				changes = append(changes, SealChange{write.StartTime, write.EndTime, span, false, isAcknowledged, write.Cutoff})
+			}
+		}
+	}
+	checkPut := func(key string, commit uint64, sentTime, knownTime time.Duration) {
+		for _, seal := range changes {
+			if (commit > seal.Timestamp || sentTime > seal.EndTime) && changes.isInForce(seal, key, knownTime) {
+				checker.reportViolation(KindSeal, "key %q: a put with timestamp %d, known at %v, follows the seal %+v",
+					key, commit, knownTime, seal)
+			}
+		}
+	}
+	for _, write := range history.Writes {
+		mayBeSealed := false
+		for _, mutation := range write.Mutations {
+			if !mutation.IsDelete && write.Outcome == OutcomeAcknowledged {
+				checkPut(mutation.Key, write.Commit, write.StartTime, write.EndTime)
+			} else if !mutation.IsDelete && write.IsRefusedBySeal {
+				mayBeSealed = mayBeSealed || changes.mayBeSealed(mutation.Key, write.StartTime, write.EndTime)
+			}
+		}
+		if write.IsRefusedBySeal && !mayBeSealed {
+			checker.reportViolation(KindSeal, "the write of %v sent at %v failed as sealed, but puts no sealed key",
+				write.Mutations, write.StartTime)
+		}
+	}
+	for _, read := range history.Reads {
+		for _, row := range read.Rows {
+			checkPut(row.Key, row.Timestamp, 0, read.EndTime)
+		}
+	}
+}
+
+// isInForce reports whether seal is an acknowledged creation over key that no removal can have ended by endTime.
+func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.Duration) bool {
+	sealsKey := !seal.IsRemoval && seal.IsAcknowledged && seal.Span.containsKey(key)
+	return sealsKey && !slices.ContainsFunc(changes, func(other SealChange) bool {
+		return other.IsRemoval && other.Span.containsKey(key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
+	})
+}
+
+// mayBeSealed reports whether key can have been sealed at some time from startTime to endTime.
+func (changes sealHistory) mayBeSealed(key string, startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(changes, func(seal SealChange) bool {
+		removesSeal := func(other SealChange) bool {
+			return other.IsRemoval && other.Span.containsKey(key) && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
+		}
+		return !seal.IsRemoval && seal.Span.containsKey(key) && seal.StartTime <= endTime && !slices.ContainsFunc(changes, removesSeal)
+	})
+}
+
+func (change SealChange) endsBefore(startTime time.Duration) bool {
+	return change.IsAcknowledged && change.EndTime < startTime
+}

@@ -1,0 +1,44 @@
+# Seals
+
+A purge does not stop later writes, so an offboarded tenant could refill. A seal refuses puts in a span.
+
+## Where the check is
+
+| Option | Verdict |
+|---|---|
+| In the directory's GC policy, like holds | Rejected: that setting has 256 KiB, and a million seals do not fit. |
+| On the leader, before logging | Rejected: the refusal would not be a recorded result, so a delayed duplicate could apply after `seal remove`. |
+| In apply, for `write` and `prepare` | Chosen. `SEALED` is stored under the request ID, also when a participant refuses (`Decide.is_sealed`). A refused value is in the log until that is erased, like one of a failed precondition. |
+
+A part that was prepared before the seal still commits, so creating a seal waits for it, and the purge's cutoff comes last.
+
+## Delayed attempts
+
+Sealing and unsealing are idempotent, but they do not commute. An attempt on a paused node can resume after its retry has succeeded and
+a later call has made the opposite change.
+
+- First idea: a removal affects only seals at or below a cutoff. Wrong: a delayed duplicate of the creation refreshes the seal's
+  timestamp, and the acknowledged removal then leaves it.
+- Chosen: each attempt fixes a fence (a default cutoff), and then checks that its request ID has no result. A shard refuses the
+  command if an opposite change lies above the fence, and the attempt starts again. A purge's result is its write's. A plain change
+  records its completion with `cancel`. Shards keep a timestamp for each seal, but only one for all removals, so a creation may retry
+  because of an unrelated removal.
+
+## A million seals
+
+The set is a list of immutable 32 KiB blocks that are read in place, and are the checkpoint's metadata segments. One change rewrites
+one block (143 µs among a million seals), and a checkpoint writes only changed blocks. A shard without seals pays one nil check for each put.
+
+| Seals in the shard | Writing tenants | Lookup |
+|---|---|---|
+| 1,000 | up to 1,000 | 86 to 154 ns |
+| 1,000,000 | 1,024 | 161 ns |
+| 1,000,000 | 262,144 | 1,496 ns, mostly cache misses |
+
+These are single runs on a shared machine. Smaller blocks should shorten the last row, at the price of more segments; that was not tried.
+
+## Tests
+
+Seven mutants each fail a scripted simulation: no wait for prepared puts, no check of the result, no fence, the claim's old cutoff,
+no check in `prepare`, an unclipped parent after a split, and seals left out of a snapshot. The unclipped parent survived at first,
+because the test only used replicas that had been reopened.
