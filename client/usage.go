@@ -18,7 +18,9 @@ type CountResult struct {
 func (client *Client) CountRows(ctx context.Context, span Span, options ReadOptions) (CountResult, error) {
 	result := CountResult{ReadTimestamp: options.Timestamp}
 	for remaining := span.toProto(); remaining != nil; {
-		scan := &pb.ScanRequest{Span: remaining, ReadTimestamp: uint64(result.ReadTimestamp), ReplicaNodeId: options.ReplicaNodeID, CountOnly: true}
+		scan := &pb.ScanRequest{
+			Span: remaining, ReadTimestamp: uint64(result.ReadTimestamp), ReplicaNodeId: options.ReplicaNodeID, CountOnly: true,
+		}
 		response, err := client.fetchResponse(ctx, &pb.Request{Scan: scan}, remaining.GetKeySpan())
 		if err != nil {
 			return CountResult{}, err

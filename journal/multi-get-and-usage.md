@@ -47,4 +47,4 @@ calls in one run, except that Python's large scan ran once. The command line's t
 ## Checking
 
 The simulation records a multi-get as one read of each key at the response's timestamp. With each shard choosing its own
-timestamp instead, 15 of 100 seeds fail.
+timestamp instead, 13 of 100 seeds fail.

@@ -35,7 +35,8 @@ func (flags *readFlags) readKeys(ctx context.Context, cluster *client.Client, ke
 	if len(keys) > 1 {
 		return cluster.MultiGet(ctx, keys, client.MultiGetOptions{Timestamp: client.Timestamp(flags.timestamp)})
 	}
-	result, err := cluster.Get(ctx, keys[0], client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID})
+	options := client.ReadOptions{Timestamp: client.Timestamp(flags.timestamp), ReplicaNodeID: flags.replicaNodeID}
+	result, err := cluster.Get(ctx, keys[0], options)
 	return []client.GetResult{result}, err
 }
 
