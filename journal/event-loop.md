@@ -1,12 +1,87 @@
 # Wake-ups, pacing and processors
 
-## Problem
+The second design comes first. [The first](#the-first-design) is that of `0cfa184`.
+
+## One loop for all sockets
+
+[A prototype](request-path.md) needed a third of the CPU of `0cfa184`. Now the loop reads the Go clients' sockets and runs their TLS,
+whichever goroutine produces responses sends them, and writes are proposed every 8 ms of wall time.
+
+Loopback figures are from five nodes and the generator on an eight-core virtual machine, in alternating runs of 6 s on a new cluster.
+The speed of such a machine varied by up to 50% within minutes. "Nine machines" are four-core servers with a round trip of 4 ms and ten
+generator machines, in runs of 12 s. CPU is microseconds of all nodes per call.
+
+| Step, in order | Nine machines, rows/s per core; one run each | Light point on loopback |
+|---|---|---|
+| `0cfa184` | 4,490 and 4,580 | 297-308 µs |
+| Sockets on the loop, cycles at fixed instants, and the new Raft core; not measured apart | 5,940 | |
+| Proposals every 8 ms | 5,800 on another cluster: no visible gain | 198 µs |
+| The loop sleeps in a raw system call, and keeps its processor | From 6,180 to 6,780 | From 179-180 to 139-143 µs |
+| Per-node confirmation, cached reads on the loop, direct log writes | 8,100 | |
+| Neighbors' cycles alternate | 8,060 | Read p50 from 3.2-3.3 to 2.2 ms on one machine; no change on another, whose nodes chose different intervals |
+
+The 8 ms batches merge little at the fleet rate: an entry has 1.1 commands. A node syncs 210 to 250 times a second on loopback instead of 125,
+probably for the steps of cross-shard writes, which do not wait. On the nine machines, one of whose clocks was 10 ms off, it syncs 255 to 345 times.
+
+Simultaneous cycles were a wrong guess. A message then always misses its recipient's cycle, so a round trip takes two intervals. An offset of 0.4
+intervals per node makes it one, if a cycle is short enough: at the fleet rate, read p50 fell from 6.5-6.8 ms to 3.8-6.2 ms.
+
+| All steps, with the other changes of the time; three or four runs | `0cfa184` | Now | Write; read p99, ms | Target |
+|---|---|---|---|---|
+| Nine machines, rows/s per core (one and two runs) | 4,490 | 7,900-7,950 | 49-51; 28-33, from 77; 52 | 12,000: missed |
+| Fleet rate, µs | 207-209 | 104-110 | 23-28; 9-13 | 2.7 times less: missed |
+| The same on a slower machine | 185-224 | 115-136 | 28-37; 12-22 | |
+| The same two with mutual TLS | | 103-120; 122-135 | | 1.2 times: met |
+| Light, µs | 297-308 | 142-159 | 15-18; 6.2-7.6 | |
+| 70,000 rows/s with 24 clients, µs | 63-65 | 40-44 | 33-38; 16-19 | The machine is too small for the peak |
+| Saturated, µs | 74-86 | 45-51 | | |
+| 16 synchronous callers, calls/s | 9,000-11,200 | 12,100-15,600 | | |
+| One caller, calls/s | 835-1,285 | 995-1,268 | | 1.5 times: the medians give 1.36 |
+| Unary get at the leader; forwarded, µs (one run) | | 96; 107 | | Twice a constant server's 59: met |
+
+What is left on the nine machines is flat. Socket calls and waits take about 27%, reads 9%, applies 14%, peers' messages 11%, admitting requests 9% and the
+log write 5%. A call still allocates its request, its record and a closure, and each message a buffer; decoding and admission together take under 3%.
+
+## When to pace, without a periodic probe
+
+The plan was one interval derived from the load. No such function exists: 64 callers that wait for each response produce the rate and
+the batch sizes of the fleet once they are paced. A hint from the client fails for callers that share a pool of clients, and for other languages.
+
+So the comparison of a paced and an unpaced rate stayed, as a credit. Time consumes it, and each request adds the time that it would take at 80% of the
+unpaced rate. Waiting callers exhaust it within about 20 ms of each second; 0.6% of their cycles were paced. It replaces the loss score, the stretcher and
+the pauses in the client.
+
+The interval first followed the loop's utilization. Nodes with the same load then chose different ones, and a read waits for the
+longest on its path: the light point's read p50 varied from 2.4 to 6.1 ms at the same CPU time. It now follows the request rate.
+
+## Credits
+
+A stream with 8 MiB of unsent responses is not read. Its long scans wait until their expected pages fit in that credit, which also keeps them
+from filling the workers' queue. A fixed number of running scans was rejected: scans without a limit are often small and frequent. A scan's credit expires
+after 100 ms, or one unavailable shard would stop the scans of all others. The first version let waiting scans fill the request budget, and
+kept the rest of a large message uncharged; each has a bound now.
+
+`TCP_USER_TIMEOUT` also expires on a full receive window, so it disconnected a peer that only stalled. The transport now reads the
+retransmission count of a silent connection from `TCP_INFO`.
+
+## Rejected
+
+| Option | Gain | Why not |
+|---|---|---|
+| [Starting log writes on the loop](../experiments/log-write-on-loop), under a watchdog | 2-3% of CPU when paced; 9-18% for synchronous callers, at 2-7% more calls | A blocked disk would stop reads for 12 ms |
+| A heap goal of 1.5 times the live heap instead of 3 | 3-7% in the first 17 s at 100,000 rows/s, where page faults are up to 20% of the CPU | Four times the collections, for as long as the node runs |
+| Sending to peers before the cycle's reads; the default timer slack | Within the noise | Together 5% more CPU on nine machines |
+| Keeping the processor of an unpaced loop whose cycles mostly start tasks | Within the noise | |
+
+## The first design
+
+### Problem
 
 At the fleet's per-node rate the first real cluster took 690 µs of CPU per write call and its read,
 against a target of 250. It ran 5,000 cycles per second and node, each with a few microseconds of work. On
 these virtual machines a wake-up from idle costs far more than the work.
 
-## Method
+### Method
 
 Five nodes on a 32-core AMD EPYC virtual machine with one disk, profile `messaging`, open loop. CPU is
 microseconds of all nodes per write call and its read. **Fleet rate** is 20,830 rows/s on 375 shards;
@@ -14,7 +89,7 @@ microseconds of all nodes per write call and its read. **Fleet rate** is 20,830 
 cluster, with the range in brackets. Such runs have little compaction and many page faults, and the host
 had other tenants: compare within one table only. Differences under 5% are noise.
 
-## Each change alone
+### Each change alone
 
 | Variant | Fleet rate | Read p50, ms | 150,000 rows/s |
 |---|---|---|---|
@@ -44,7 +119,7 @@ After the clients began to follow the node's interval, at the fleet rate:
 | Paced, 2 ms | 287 (250-287) | 9.0 |
 | Paced, mutual TLS (beside 330 without) | 353 (336-407) | 5.6 |
 
-## When to pace
+### When to pace
 
 A fixed interval is wrong for callers that wait for each response. Their rate and concurrency can equal
 the fleet's, so no threshold separates the two. The loop therefore probes once a second whether pacing
@@ -67,7 +142,7 @@ One client with one write at a time is never paced. Its p50 is 1.1 ms (1.0-1.3),
 [the round trips and an fsync alone](../experiments/latency-floor): 1.6 times, where the target is 1.5. That
 floor overwrites a file, and a new cluster's log still grows, which made a sync 478 µs instead of 354.
 
-## Read latency against CPU
+### Read latency against CPU
 
 A paced read waits for the client's batch and for three cycles. The runtime also rounded each sleep up to
 a millisecond, so that "1 ms" was 1.4 to 1.6 ms; a timerfd now ends the sleep. At 250,000 rows/s:
@@ -102,7 +177,7 @@ delay it. The default of 750 µs is a compromise between the CPU target and the 
 of 500 µs, 750 µs and 1 ms that should have decided it were spoiled by the host; the best run of each gave
 77, 66 and 64 µs at a read p99 of 9.0, 15.8 and 16.3 ms.
 
-## A spare processor, after the page cache
+### A spare processor, after the page cache
 
 With cheaper reads, CPU could be traded for the read p99 again. One run at 250,000 rows/s on an idle machine, 224 s
 after 70 s, with the variants taking turns every 4 s and `GOGC=200`. Latencies are the quartiles of each second's p99.
@@ -123,7 +198,7 @@ that change was not measured by itself.
 
 Profile-guided optimization gained 0.9% and 0.2% in two runs of two clusters side by side. It is not used.
 
-## What is left
+### What is left
 
 On 18 nodes with 375 replicas and 2,083 write calls per second each, the cost was 319 µs (308-352) at 1 ms
 and 296 µs (285-307) at 2 ms, on a noisy host. The target of 250 is missed. A 12-node profile has 46% in
