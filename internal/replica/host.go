@@ -80,6 +80,8 @@ type HostOptions struct {
 	Listener  Listener
 	// MaxProposalBytes bounds the proposals that are not yet applied, over all replicas.
 	MaxProposalBytes int
+	// MaxReadResultBytes is the limit of readMemory.
+	MaxReadResultBytes int64
 	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
 	MaxLogBytes int64
 	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero, the default, means forever.
@@ -127,6 +129,7 @@ type Host struct {
 	proposalBytes    int
 	readCount        int // Reads that wait.
 	runningReadCount atomic.Int64
+	readMemory       readMemory
 	isApplyPaused    bool
 	isDiskFull       bool
 

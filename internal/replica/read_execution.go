@@ -51,7 +51,7 @@ func (host *Host) submitReadBatch(batch []*read) {
 	}
 	host.Executor.Submit(env.TaskRead, func() {
 		for _, read := range batch {
-			if read.tryRespond(lsm.ReadNonBlocking) {
+			if host.hasReadMemory(read) && read.tryRespond(lsm.ReadNonBlocking) {
 				host.runningReadCount.Add(-1)
 			} else {
 				host.submitBlockingRead(read)
@@ -61,10 +61,7 @@ func (host *Host) submitReadBatch(batch []*read) {
 }
 
 func (host *Host) submitBlockingRead(read *read) {
-	host.Executor.Submit(env.TaskRead, func() {
-		read.tryRespond(lsm.ReadBlocking)
-		host.runningReadCount.Add(-1)
-	})
+	host.Executor.Submit(env.TaskRead, func() { host.runBlockingRead(read) })
 }
 
 func (read *read) isSmall() bool {
@@ -87,7 +84,11 @@ func (read *read) tryRespond(mode lsm.ReadMode) bool {
 	case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD:
 		response.Error.Routes = []*pb.Route{{Shard: replica.machine.GetState().Descriptor}}
 	}
+	rowBytes := len(response.Scan.GetEncodedRows()) + len(response.Get.GetRow().GetValue())
 	read.respond(response)
+	if mode != lsm.ReadCached { // maxLoopReadTime bounds the loop's results.
+		read.replica.host.chargeResult(int64(rowBytes))
+	}
 	recycleRead(read)
 	return true
 }

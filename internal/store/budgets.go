@@ -16,6 +16,8 @@ type Budgets struct {
 	EntryCacheBytes  int64
 	// ProposalBytes bounds the writes that this node has accepted and not yet applied.
 	ProposalBytes int64
+	// ReadResultBytes bounds the pages that workers are building, or have passed to the event loop.
+	ReadResultBytes int64
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64
 	SegmentBytes int64
@@ -41,6 +43,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		WriteBufferBytes:       writeBufferBytes,
 		EntryCacheBytes:        min(memoryBytes/16, 256<<20),
 		ProposalBytes:          min(memoryBytes/32, 32<<20),
+		ReadResultBytes:        memoryBytes / 64,
 		LogBytes:               writeBufferBytes * 3 / 2,
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		CompactionCount:        2,

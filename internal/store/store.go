@@ -145,7 +145,8 @@ func Open(options Options) (*Store, error) {
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
-		MaxProposalBytes: int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes, RecoveryTimeout: options.RecoveryTimeout,
+		MaxReadResultBytes: options.Budgets.ReadResultBytes,
+		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes, RecoveryTimeout: options.RecoveryTimeout,
 	})
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())

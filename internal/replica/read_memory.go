@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"sync"
+	"sync/atomic"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// minChargedResultBytes is the size from which a result is worth a callback on the loop.
+const minChargedResultBytes = 32 << 10
+
+// readMemory bounds the results that workers produce ahead of the loop, which sends those of forwarded reads. A large
+// result is charged until the loop has run what its responder posted, and a scan that is not small also while it runs.
+type readMemory struct {
+	usedBytes atomic.Int64
+	// mutex guards the reads that wait.
+	mutex                  sync.Mutex
+	smallReads, largeReads []*read
+}
+
+// hasReadMemory gives small reads a higher limit, so that running scans never delay them.
+func (host *Host) hasReadMemory(next *read) bool {
+	if next.isSmall() {
+		return host.readMemory.usedBytes.Load() <= 2*(host.MaxReadResultBytes+pb.MaxPageBytes)
+	}
+	return host.readMemory.usedBytes.Load() <= host.MaxReadResultBytes
+}
+
+func (read *read) getReservedBytes() int64 {
+	if read.isSmall() {
+		return 0
+	}
+	return pb.MaxPageBytes
+}
+
+// takeWaitingRead queues added unless it is nil. It then charges and returns the first read that has memory, or nil.
+func (host *Host) takeWaitingRead(added *read) *read {
+	memory := &host.readMemory
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	switch {
+	case added == nil:
+	case !added.isSmall():
+		memory.largeReads = append(memory.largeReads, added)
+	default:
+		memory.smallReads = append(memory.smallReads, added)
+	}
+	for _, queue := range [...]*[]*read{&memory.smallReads, &memory.largeReads} {
+		if waiting := *queue; len(waiting) > 0 && host.hasReadMemory(waiting[0]) {
+			first := waiting[0]
+			waiting[0], *queue = nil, waiting[1:]
+			memory.usedBytes.Add(first.getReservedBytes())
+			return first
+		}
+	}
+	return nil
+}
+
+// runBlockingRead answers added, or leaves it waiting for memory. It runs on a worker.
+func (host *Host) runBlockingRead(added *read) {
+	if !added.isSmall() || !host.hasReadMemory(added) {
+		host.runWaitingRead(added)
+		return
+	}
+	added.tryRespond(lsm.ReadBlocking)
+	host.runningReadCount.Add(-1)
+}
+
+// runWaitingRead queues added unless it is nil, and answers the first read that has memory. It runs on a worker.
+func (host *Host) runWaitingRead(added *read) {
+	if next := host.takeWaitingRead(added); next != nil {
+		reservedBytes := next.getReservedBytes()
+		next.tryRespond(lsm.ReadBlocking)
+		host.runningReadCount.Add(-1)
+		host.releaseReadMemory(reservedBytes)
+	}
+}
+
+// chargeResult follows a response with rowBytes.
+func (host *Host) chargeResult(rowBytes int64) {
+	if rowBytes >= minChargedResultBytes {
+		host.readMemory.usedBytes.Add(rowBytes)
+		host.Loop.Post(func() { host.releaseReadMemory(rowBytes) })
+	}
+}
+
+// releaseReadMemory resumes one waiting read, which in turn resumes the next.
+func (host *Host) releaseReadMemory(byteCount int64) {
+	memory := &host.readMemory
+	memory.mutex.Lock()
+	memory.usedBytes.Add(-byteCount)
+	waitingCount := len(memory.smallReads) + len(memory.largeReads)
+	memory.mutex.Unlock()
+	if waitingCount > 0 {
+		host.Executor.Submit(env.TaskRead, func() { host.runWaitingRead(nil) })
+	}
+}
