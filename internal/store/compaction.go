@@ -54,6 +54,8 @@ type compactionState struct {
 	reclamationDebtBytes int64
 	// backlogBytes is the input of the running and the waiting compactions.
 	backlogBytes atomic.Int64
+	// stateBufferBytes is what tombstones and deduplication results have taken from the write buffers' budget.
+	stateBufferBytes atomic.Int64
 	// isUrgent is set while space is needed, or a shard is behind the erasure schedule.
 	isUrgent                    atomic.Bool
 	flushPacer, compactionPacer pacer

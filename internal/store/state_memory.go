@@ -7,8 +7,8 @@ const maxUnpublishedStateBytes = 4 << 20
 // so they take up to an eighth of the block cache, and then up to three quarters of the write buffers.
 type stateMemory struct {
 	resultBytes, tombstoneBytes int64
-	// cacheBytes and bufferBytes are what they have taken.
-	cacheBytes, bufferBytes int64
+	// cacheBytes is what they have taken from the block cache.
+	cacheBytes int64
 }
 
 // chargeStateMemory updates maintenance.state, and checkpoints the replicas that have much unpublished state.
@@ -26,12 +26,12 @@ func (store *Store) chargeStateMemory() {
 	}
 	budgets, totalBytes := &store.options.Budgets, state.resultBytes+state.tombstoneBytes
 	state.cacheBytes = min(totalBytes, budgets.BlockCacheBytes/8) // Indexes and the minimum of decoded blocks may need the rest.
-	state.bufferBytes = min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4)
 	store.engine.ReserveCacheBytes(state.cacheBytes - store.maintenance.state.cacheBytes)
 	store.maintenance.state = state
+	store.maintenance.compactions.stateBufferBytes.Store(min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4))
 }
 
-// getBufferBudget returns the present limit of the write buffers.
+// getBufferBudget returns the present limit of the write buffers. It is safe for concurrent use.
 func (store *Store) getBufferBudget() int64 {
-	return store.options.Budgets.WriteBufferBytes - store.maintenance.state.bufferBytes
+	return store.options.Budgets.WriteBufferBytes - store.maintenance.compactions.stateBufferBytes.Load()
 }
