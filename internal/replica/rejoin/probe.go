@@ -41,7 +41,8 @@ func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions 
 		From: machine.id, Incarnation: machine.incarnation, Record: machine.record,
 		AdmissionIndex: machine.admission.index, IsLeader: view.Leader == machine.id,
 	}})
-	if admission := machine.admission; admission.hasLostEntries && view.Term <= admission.term {
+	// The own term may come from a failed election, so only a leader shows that a later term has begun.
+	if admission := machine.admission; admission.hasLostEntries && (view.Term <= admission.term || view.Leader == 0) {
 		actions = append(actions, RequestNewTerm{admission.term})
 	}
 	return actions
