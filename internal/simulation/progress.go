@@ -24,7 +24,8 @@ func (cluster *cluster) requireServingShards() {
 				pendingCount++
 				write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: cluster.drawValue()}}}
 				client.runWrite(write, cutoffFromClient, func(failure *pb.Error) {
-					if pendingCount--; failure != nil {
+					// A seal refuses a put when it is applied, so the shard has committed that write too.
+					if pendingCount--; failure != nil && failure.Code != pb.ErrorCode_ERROR_CODE_SEALED {
 						cluster.reportFailure("shard %d has three healthy voters, but served no write within %v: %v\n%s",
 							shard.descriptor.Id, servingTimeout, failure, cluster.describeReplicas())
 					}
