@@ -237,7 +237,7 @@ func (harness *Harness) RestoreCluster() {
 	harness.reportUnexpectedExits()
 	var downNodes []*local.Node
 	for _, node := range harness.ListOtherNodes() {
-		if harness.GetFaults(node).FailsSync.Load() {
+		if faults := harness.GetFaults(node); faults.FailsSync.Load() || faults.CapacityBytes.Load() == 1 {
 			harness.KillNodes(node) // It may have seen the error, and be about to exit.
 		}
 		harness.GetFaults(node).Clear()
