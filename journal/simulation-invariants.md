@@ -52,7 +52,7 @@ CI runs 32,000.
 
 The held append needs a paused leader that receives, in one cycle and with no vote request between them, a lazy follower's rejection
 and the first appends of two later terms. `TestHeldAppendKeepsTheCommitIndexOfItsTerm` scripts that, and fails with the bug.
-`TestUnverifiedReplicaForgetsALeaderThatIsDown` fails with the last one, which CI's seeds cannot be relied on to find.
+`TestUnverifiedReplicaForgetsALeaderThatIsDown` fails with the last one, which needed [a later profile](replication-review.md).
 The repeated recovery term is found by replaying messages,
 which the real transport never does, but which has the same effect as a delayed second nomination.
 

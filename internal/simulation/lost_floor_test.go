@@ -61,7 +61,8 @@ func TestCutoffPollsAVoterAgainAfterItsRejoin(t *testing.T) {
 		defer scenario.dropChannel(transport.ChannelRPC, []*machine{gateway}, machines[3:5])()
 		reportCounts := map[identity.NodeID]int{}
 		for _, voter := range machines[:3] {
-			voter.node.Store.Subscribe(store.Observer{OnVoterReport: func(*replica.Replica, *storepb.VoterReport) { reportCounts[voter.id]++ }})
+			countReport := func(*replica.Replica, *storepb.VoterReport) { reportCounts[voter.id]++ }
+			voter.node.Store.Subscribe(store.Observer{OnVoterReport: countReport})
 		}
 		scenario.world.SetFilter(func(from, to identity.NodeID, channel transport.Channel, _ []byte) bool {
 			isSecondPoll := channel == transport.ChannelRPC && from == gateway.id && reportCounts[to] > 0
