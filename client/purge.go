@@ -45,6 +45,12 @@ func callPurges[Request, Response any](ctx context.Context, client *Client, meth
 			return response, nil
 		case code == codes.InvalidArgument:
 			return nil, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s", message)
+		case code == codes.OutOfRange:
+			for _, detail := range status.Convert(err).Details() {
+				if failure, isFailure := detail.(*pb.Error); isFailure {
+					return nil, convertError(failure, nil)
+				}
+			}
 		case isDenied(err):
 			return nil, newError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%s", message)
 		}

@@ -936,6 +936,211 @@ func (x *ReleaseHoldRequest) GetName() string {
 	return ""
 }
 
+// ScanVersionsRequest selects the versions that a read at some timestamp from start_timestamp to read_timestamp returns.
+type ScanVersionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// Typically a hold's timestamp. One that is no longer readable fails with BELOW_GC_THRESHOLD.
+	StartTimestamp uint64 `protobuf:"fixed64,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// Typically that of a latest Scan of the span.
+	ReadTimestamp uint64 `protobuf:"fixed64,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
+	// If not zero, the versions of the key span.start at or above it are left out.
+	OlderThan     uint64 `protobuf:"fixed64,4,opt,name=older_than,json=olderThan,proto3" json:"older_than,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanVersionsRequest) Reset() {
+	*x = ScanVersionsRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanVersionsRequest) ProtoMessage() {}
+
+func (x *ScanVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanVersionsRequest.ProtoReflect.Descriptor instead.
+func (*ScanVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ScanVersionsRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ScanVersionsRequest) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetReadTimestamp() uint64 {
+	if x != nil {
+		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *ScanVersionsRequest) GetOlderThan() uint64 {
+	if x != nil {
+		return x.OlderThan
+	}
+	return 0
+}
+
+// Version is one put. Unless it is visible at read_timestamp, one of the last two fields says since when it is not.
+type Version struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Key       []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The commit timestamp of a point delete or range delete.
+	DeletedTimestamp uint64 `protobuf:"fixed64,4,opt,name=deleted_timestamp,json=deletedTimestamp,proto3" json:"deleted_timestamp,omitempty"`
+	// That of the key's next put.
+	OverwrittenTimestamp uint64 `protobuf:"fixed64,5,opt,name=overwritten_timestamp,json=overwrittenTimestamp,proto3" json:"overwritten_timestamp,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Version) Reset() {
+	*x = Version{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Version) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Version) ProtoMessage() {}
+
+func (x *Version) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Version.ProtoReflect.Descriptor instead.
+func (*Version) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Version) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Version) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Version) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Version) GetDeletedTimestamp() uint64 {
+	if x != nil {
+		return x.DeletedTimestamp
+	}
+	return 0
+}
+
+func (x *Version) GetOverwrittenTimestamp() uint64 {
+	if x != nil {
+		return x.OverwrittenTimestamp
+	}
+	return 0
+}
+
+type ScanVersionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By key, and then newest first. A page has about 1 MiB at most, and may be empty.
+	Versions []*Version `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	// Unset after the last page.
+	NextRequest   *ScanVersionsRequest `protobuf:"bytes,2,opt,name=next_request,json=nextRequest,proto3" json:"next_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanVersionsResponse) Reset() {
+	*x = ScanVersionsResponse{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanVersionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanVersionsResponse) ProtoMessage() {}
+
+func (x *ScanVersionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanVersionsResponse.ProtoReflect.Descriptor instead.
+func (*ScanVersionsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ScanVersionsResponse) GetVersions() []*Version {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *ScanVersionsResponse) GetNextRequest() *ScanVersionsRequest {
+	if x != nil {
+		return x.NextRequest
+	}
+	return nil
+}
+
 type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -948,7 +1153,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1165,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1178,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SealRequest) GetSpan() *Span {
@@ -1000,7 +1205,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1217,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1230,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealResponse) GetTimestamp() uint64 {
@@ -1044,7 +1249,7 @@ type ListSealsRequest struct {
 
 func (x *ListSealsRequest) Reset() {
 	*x = ListSealsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1261,7 @@ func (x *ListSealsRequest) String() string {
 func (*ListSealsRequest) ProtoMessage() {}
 
 func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1274,7 @@ func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsRequest.ProtoReflect.Descriptor instead.
 func (*ListSealsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListSealsRequest) GetSpan() *Span {
@@ -1091,7 +1296,7 @@ type ListSealsResponse struct {
 
 func (x *ListSealsResponse) Reset() {
 	*x = ListSealsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1308,7 @@ func (x *ListSealsResponse) String() string {
 func (*ListSealsResponse) ProtoMessage() {}
 
 func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1321,7 @@ func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSealsResponse) GetSeals() []*Span {
@@ -1147,7 +1352,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1364,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1377,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GCHold) GetId() string {
@@ -1221,7 +1426,7 @@ type PurgeSettings struct {
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1438,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1451,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -1299,7 +1504,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1516,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1529,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -1344,7 +1549,7 @@ type ChangePurgeSettingsRequest struct {
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1561,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1574,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -1475,7 +1680,22 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"(\n" +
 	"\x12ReleaseHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\\\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xab\x01\n" +
+	"\x13ScanVersionsRequest\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12%\n" +
+	"\x0eread_timestamp\x18\x03 \x01(\x06R\rreadTimestamp\x12\x1d\n" +
+	"\n" +
+	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xb1\x01\n" +
+	"\aVersion\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
+	"\x11deleted_timestamp\x18\x04 \x01(\x06R\x10deletedTimestamp\x123\n" +
+	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\"\x8d\x01\n" +
+	"\x14ScanVersionsResponse\x120\n" +
+	"\bversions\x18\x01 \x03(\v2\x14.tidemark.v1.VersionR\bversions\x12C\n" +
+	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"\\\n" +
 	"\vSealRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\",\n" +
@@ -1518,7 +1738,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
-	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xae\x06\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\x83\a\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +
@@ -1530,7 +1750,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
 	"CreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n" +
 	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12A\n" +
-	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12A\n" +
+	"\vReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12S\n" +
+	"\fScanVersions\x12 .tidemark.v1.ScanVersionsRequest\x1a!.tidemark.v1.ScanVersionsResponse\x12A\n" +
 	"\n" +
 	"CreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n" +
 	"\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12A\n" +
@@ -1550,7 +1771,7 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
 	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
@@ -1566,63 +1787,71 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*ListHoldsRequest)(nil),           // 11: tidemark.v1.ListHoldsRequest
 	(*ListHoldsResponse)(nil),          // 12: tidemark.v1.ListHoldsResponse
 	(*ReleaseHoldRequest)(nil),         // 13: tidemark.v1.ReleaseHoldRequest
-	(*SealRequest)(nil),                // 14: tidemark.v1.SealRequest
-	(*SealResponse)(nil),               // 15: tidemark.v1.SealResponse
-	(*ListSealsRequest)(nil),           // 16: tidemark.v1.ListSealsRequest
-	(*ListSealsResponse)(nil),          // 17: tidemark.v1.ListSealsResponse
-	(*GCHold)(nil),                     // 18: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 19: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 20: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 21: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 22: tidemark.v1.Span
-	(*PurgeOptions)(nil),               // 23: tidemark.v1.PurgeOptions
-	(*RequestId)(nil),                  // 24: tidemark.v1.RequestId
+	(*ScanVersionsRequest)(nil),        // 14: tidemark.v1.ScanVersionsRequest
+	(*Version)(nil),                    // 15: tidemark.v1.Version
+	(*ScanVersionsResponse)(nil),       // 16: tidemark.v1.ScanVersionsResponse
+	(*SealRequest)(nil),                // 17: tidemark.v1.SealRequest
+	(*SealResponse)(nil),               // 18: tidemark.v1.SealResponse
+	(*ListSealsRequest)(nil),           // 19: tidemark.v1.ListSealsRequest
+	(*ListSealsResponse)(nil),          // 20: tidemark.v1.ListSealsResponse
+	(*GCHold)(nil),                     // 21: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 22: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 23: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 24: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 25: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 26: tidemark.v1.PurgeOptions
+	(*RequestId)(nil),                  // 27: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	22, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	25, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
 	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
 	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	22, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	25, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	22, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	23, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	22, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	22, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	25, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	26, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	25, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	25, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
 	9,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	22, // 11: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
-	24, // 12: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
-	22, // 13: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
-	22, // 14: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
-	22, // 15: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
-	18, // 16: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	4,  // 17: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 18: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 19: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	20, // 20: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	21, // 21: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 22: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 23: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 24: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	14, // 25: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
-	16, // 26: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
-	14, // 27: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
-	2,  // 28: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 29: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 30: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	19, // 31: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	19, // 32: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 33: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 34: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 35: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	15, // 36: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
-	17, // 37: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
-	15, // 38: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
-	28, // [28:39] is the sub-list for method output_type
-	17, // [17:28] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	25, // 11: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
+	15, // 12: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
+	14, // 13: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
+	25, // 14: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	27, // 15: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	25, // 16: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	25, // 17: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	25, // 18: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	21, // 19: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	4,  // 20: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 21: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 22: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	23, // 23: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	24, // 24: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 25: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 26: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 27: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	14, // 28: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
+	17, // 29: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	19, // 30: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	17, // 31: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	2,  // 32: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 33: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 34: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	22, // 35: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	22, // 36: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 37: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 38: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 39: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	16, // 40: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
+	18, // 41: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	20, // 42: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	18, // 43: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	32, // [32:44] is the sub-list for method output_type
+	20, // [20:32] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -1637,7 +1866,7 @@ func file_api_tidemarkpb_purges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Purges_CreateHold_FullMethodName     = "/tidemark.v1.Purges/CreateHold"
 	Purges_ListHolds_FullMethodName      = "/tidemark.v1.Purges/ListHolds"
 	Purges_ReleaseHold_FullMethodName    = "/tidemark.v1.Purges/ReleaseHold"
+	Purges_ScanVersions_FullMethodName   = "/tidemark.v1.Purges/ScanVersions"
 	Purges_CreateSeal_FullMethodName     = "/tidemark.v1.Purges/CreateSeal"
 	Purges_ListSeals_FullMethodName      = "/tidemark.v1.Purges/ListSeals"
 	Purges_RemoveSeal_FullMethodName     = "/tidemark.v1.Purges/RemoveSeal"
@@ -54,6 +55,8 @@ type PurgesClient interface {
 	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
 	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
 	ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, opts ...grpc.CallOption) (*Hold, error)
+	// ScanVersions returns one page of the versions that a hold or the history keeps, deleted ones included.
+	ScanVersions(ctx context.Context, in *ScanVersionsRequest, opts ...grpc.CallOption) (*ScanVersionsResponse, error)
 	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
 	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
 	CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
@@ -151,6 +154,16 @@ func (c *purgesClient) ReleaseHold(ctx context.Context, in *ReleaseHoldRequest, 
 	return out, nil
 }
 
+func (c *purgesClient) ScanVersions(ctx context.Context, in *ScanVersionsRequest, opts ...grpc.CallOption) (*ScanVersionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanVersionsResponse)
+	err := c.cc.Invoke(ctx, Purges_ScanVersions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *purgesClient) CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SealResponse)
@@ -203,6 +216,8 @@ type PurgesServer interface {
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	// ReleaseHold ends a hold and returns it, or the status NOT_FOUND.
 	ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error)
+	// ScanVersions returns one page of the versions that a hold or the history keeps, deleted ones included.
+	ScanVersions(context.Context, *ScanVersionsRequest) (*ScanVersionsResponse, error)
 	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
 	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
 	CreateSeal(context.Context, *SealRequest) (*SealResponse, error)
@@ -243,6 +258,9 @@ func (UnimplementedPurgesServer) ListHolds(context.Context, *ListHoldsRequest) (
 }
 func (UnimplementedPurgesServer) ReleaseHold(context.Context, *ReleaseHoldRequest) (*Hold, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseHold not implemented")
+}
+func (UnimplementedPurgesServer) ScanVersions(context.Context, *ScanVersionsRequest) (*ScanVersionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanVersions not implemented")
 }
 func (UnimplementedPurgesServer) CreateSeal(context.Context, *SealRequest) (*SealResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateSeal not implemented")
@@ -418,6 +436,24 @@ func _Purges_ReleaseHold_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Purges_ScanVersions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanVersionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).ScanVersions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_ScanVersions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).ScanVersions(ctx, req.(*ScanVersionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Purges_CreateSeal_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SealRequest)
 	if err := dec(in); err != nil {
@@ -510,6 +546,10 @@ var Purges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseHold",
 			Handler:    _Purges_ReleaseHold_Handler,
+		},
+		{
+			MethodName: "ScanVersions",
+			Handler:    _Purges_ScanVersions_Handler,
 		},
 		{
 			MethodName: "CreateSeal",

@@ -24,7 +24,9 @@ import (
 
 const (
 	exportFormatVersion = 1
-	defaultHoldDuration = time.Hour
+	// versionsFormatVersion marks an export with --versions, so that no release imports it.
+	versionsFormatVersion = 2
+	defaultHoldDuration   = time.Hour
 	// progressInterval is the time between two progress lines of an export or import.
 	progressInterval = 2 * time.Second
 	// exportPageRows exceeds what fits in a page of typical rows, so pages end by size.
@@ -42,12 +44,17 @@ type exportLine struct {
 	ValueHex  *string       `json:"value_hex,omitzero"`
 	Timestamp uint64        `json:"timestamp,string,omitzero"`
 	Footer    *exportFooter `json:"tidemark_export_end,omitzero"`
+	// Only an export with --versions has these.
+	DeletedTimestamp     uint64 `json:"deleted_timestamp,string,omitzero"`
+	OverwrittenTimestamp uint64 `json:"overwritten_timestamp,string,omitzero"`
 }
 
 type exportHeader struct {
 	Version       int    `json:"version"`
 	ClusterID     uint64 `json:"cluster_id,string,omitzero"`
 	ReadTimestamp uint64 `json:"read_timestamp,string"`
+	// StartTimestamp is the earliest read timestamp that an export with --versions covers.
+	StartTimestamp uint64 `json:"start_timestamp,string,omitzero"`
 	// An empty bound means none.
 	StartHex string `json:"start_hex"`
 	EndHex   string `json:"end_hex"`
@@ -59,7 +66,7 @@ type exportFooter struct {
 }
 
 func (header *exportHeader) getSpan() (span keyspan.Span, err error) {
-	if header.Version != exportFormatVersion {
+	if header.Version != exportFormatVersion && header.Version != versionsFormatVersion {
 		return span, fmt.Errorf("the export has version %d, expected %d", header.Version, exportFormatVersion)
 	}
 	if span.Start, err = hex.DecodeString(header.StartHex); err == nil {
@@ -78,13 +85,17 @@ func encodeExactly(data []byte) (text, exactHex *string) {
 
 // exporter writes one export. It has written the header and rowCount rows, and remaining is unread.
 type exporter struct {
-	app       *app
-	cluster   *client.Client
-	clusterID uint64
-	output    *bufio.Writer
-	header    *exportHeader
-	remaining keyspan.Span
-	rowCount  uint64
+	app         *app
+	cluster     *client.Client
+	clusterID   uint64
+	output      *bufio.Writer
+	header      *exportHeader
+	remaining   keyspan.Span
+	rowCount    uint64
+	hasVersions bool
+	// olderThan is the timestamp of the last written version of the key remaining.Start, or zero.
+	olderThan uint64
+	printTime time.Time
 	// isComplete is set if the file already has its footer.
 	isComplete bool
 	// renewalError is the last failure to renew the hold. It may be read once the hold is released.
@@ -92,10 +103,10 @@ type exporter struct {
 }
 
 type exportFlags struct {
-	spans        spanFlags
-	timestamp    timestampFlag
-	holdDuration durationFlag
-	isResumed    bool
+	spans                  spanFlags
+	timestamp              timestampFlag
+	holdDuration           durationFlag
+	isResumed, hasVersions bool
 }
 
 func newExportCommand(app *app) *cobra.Command {
@@ -121,12 +132,13 @@ func newExportCommand(app *app) *cobra.Command {
 	flags.spans.addTo(command)
 	command.Flags().Var(&flags.timestamp, "at", "export the rows at this timestamp instead of the latest")
 	command.Flags().Var(&flags.holdDuration, "hold", "how long the GC hold outlasts an interrupted export")
+	command.Flags().BoolVar(&flags.hasVersions, "versions", false, "also export the deleted and overwritten versions that are kept")
 	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue the export in FILE, at its timestamp")
 	return command
 }
 
 func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags) (err error) {
-	export := &exporter{app: app, output: bufio.NewWriterSize(app.stdout, 1<<20)}
+	export := &exporter{app: app, hasVersions: flags.hasVersions, output: bufio.NewWriterSize(app.stdout, 1<<20)}
 	if export.remaining, err = flags.spans.getSpan(app); err != nil {
 		return err
 	}
@@ -192,6 +204,9 @@ func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timesta
 		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
 		ClusterID: export.clusterID, StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
 	}
+	if export.hasVersions {
+		export.header.Version = versionsFormatVersion
+	}
 	return err
 }
 
@@ -235,6 +250,9 @@ func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp 
 		if export.header = line.Header; line.Header.ClusterID != export.clusterID {
 			return fmt.Errorf("the file is an export of cluster %d, but --endpoints name cluster %d", line.Header.ClusterID, export.clusterID)
 		}
+		if export.hasVersions != (line.Header.Version == versionsFormatVersion) {
+			return errors.New("--versions must be as in the interrupted export")
+		}
 		stored, err := line.Header.getSpan()
 		if err == nil && (!stored.Equal(span) || timestamp != 0 && timestamp != line.Header.ReadTimestamp) {
 			err = fmt.Errorf("the file is an export of %s at %d, which differs from the flags", export.app.formatSpan(stored), line.Header.ReadTimestamp)
@@ -248,7 +266,10 @@ func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp 
 	if err == nil && !export.remaining.ContainsKey(key) {
 		err = errors.New("the key is out of order, so the file was edited")
 	}
-	export.remaining.Start = keyspan.GetSuccessor(key)
+	export.remaining.Start, export.olderThan = keyspan.GetSuccessor(key), 0
+	if export.hasVersions && line.Timestamp > export.header.StartTimestamp {
+		export.remaining.Start, export.olderThan = key, line.Timestamp
+	}
 	export.rowCount++
 	return err
 }
@@ -261,7 +282,7 @@ func (export *exporter) writeLine(line *exportLine) error {
 	return err
 }
 
-// writeLines completes the export. It requests each page while it encodes the one before.
+// writeLines completes the export.
 func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error {
 	if export.isComplete {
 		return nil
@@ -271,6 +292,20 @@ func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error 
 			return err
 		}
 	}
+	writeRemaining := export.writeRows
+	if export.printTime = time.Now(); export.hasVersions {
+		writeRemaining = export.writeVersions
+	}
+	if !export.remaining.IsEmpty() {
+		if err := writeRemaining(ctx); err != nil {
+			return errors.Join(err, export.output.Flush())
+		}
+	}
+	return errors.Join(export.writeLine(&exportLine{Footer: &exportFooter{RowCount: export.rowCount}}), export.output.Flush())
+}
+
+// writeRows requests each page while it encodes the one before.
+func (export *exporter) writeRows(ctx context.Context) error {
 	type result struct {
 		page client.Page
 		err  error
@@ -280,38 +315,49 @@ func (export *exporter) writeLines(ctx context.Context, needsHeader bool) error 
 		options := client.ScanOptions{Timestamp: client.Timestamp(export.header.ReadTimestamp), Limit: exportPageRows}
 		export.cluster.ScanPageAsync(ctx, span, options, func(page client.Page, err error) { results <- result{page, err} })
 	}
-	hasMore, printTime := !export.remaining.IsEmpty(), time.Now()
-	if hasMore {
-		requestPage(toClientSpan(export.remaining))
-	}
-	for hasMore {
+	requestPage(toClientSpan(export.remaining))
+	for {
 		next := <-results
 		if next.err != nil {
-			return errors.Join(next.err, export.output.Flush())
+			return next.err
 		}
-		if hasMore = next.page.HasMore; hasMore {
+		if next.page.HasMore {
 			requestPage(next.page.Remaining)
 		}
 		for _, row := range next.page.Rows {
-			line := exportLine{Timestamp: uint64(row.Timestamp)}
-			line.Key, line.KeyHex = encodeExactly(row.Key)
-			line.Value, line.ValueHex = encodeExactly(row.Value)
-			if err := export.writeLine(&line); err != nil {
+			if err := export.writeRow(&exportLine{Timestamp: uint64(row.Timestamp)}, row.Key, row.Value); err != nil {
 				return err
 			}
-			export.rowCount++
 		}
-		if hasMore && time.Since(printTime) >= progressInterval {
-			printTime = time.Now()
-			export.app.printProgress("Exported %s, up to %.80s.", formatCount(export.rowCount, "row"),
-				export.app.formatData(bytes.TrimSuffix(next.page.Remaining.Start, []byte{0})))
+		if !next.page.HasMore {
+			return nil
 		}
+		export.printProgress(next.page.Remaining.Start)
 	}
-	return errors.Join(export.writeLine(&exportLine{Footer: &exportFooter{RowCount: export.rowCount}}), export.output.Flush())
+}
+
+// writeRow completes line with key and value, and writes it.
+func (export *exporter) writeRow(line *exportLine, key, value []byte) error {
+	line.Key, line.KeyHex = encodeExactly(key)
+	line.Value, line.ValueHex = encodeExactly(value)
+	export.rowCount++
+	return export.writeLine(line)
+}
+
+func (export *exporter) printProgress(nextKey []byte) {
+	if time.Since(export.printTime) >= progressInterval {
+		export.printTime = time.Now()
+		export.app.printProgress("Exported %s, up to %.80s.", formatCount(export.rowCount, "row"),
+			export.app.formatData(bytes.TrimSuffix(nextKey, []byte{0})))
+	}
 }
 
 func (export *exporter) printSummary(isOnStdout bool) error {
 	summary := fmt.Sprintf("Exported %s at %s.", formatCount(export.rowCount, "row"), formatTimestamp(export.header.ReadTimestamp))
+	if export.hasVersions {
+		summary = fmt.Sprintf("Exported %s, visible from %s to %s.", formatCount(export.rowCount, "version"),
+			formatTimestamp(export.header.StartTimestamp), formatTimestamp(export.header.ReadTimestamp))
+	}
 	if export.isComplete {
 		summary = "The file was already complete. " + summary
 	}
@@ -320,8 +366,9 @@ func (export *exporter) printSummary(isOnStdout bool) error {
 		return nil
 	}
 	record := struct {
-		RowCount      uint64 `json:"row_count"`
-		ReadTimestamp uint64 `json:"read_timestamp,string"`
-	}{export.rowCount, export.header.ReadTimestamp}
+		RowCount       uint64 `json:"row_count"`
+		ReadTimestamp  uint64 `json:"read_timestamp,string"`
+		StartTimestamp uint64 `json:"start_timestamp,string,omitzero"`
+	}{export.rowCount, export.header.ReadTimestamp, export.header.StartTimestamp}
 	return export.app.printResult(record, func(writer io.Writer) { printRow(writer, summary) })
 }

@@ -27,8 +27,16 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 		Name: export.header.HoldID, Span: pb.NewSpan(span), Timestamp: export.header.ReadTimestamp,
 		DurationSeconds: uint32(min(duration/time.Second, 1<<31)),
 	}
-	if _, err := callFleet(ctx, app, purges.CreateHold, request); err != nil {
+	if export.hasVersions { // Zero, in a new export, selects the earliest readable timestamp.
+		request.Timestamp = export.header.StartTimestamp
+	}
+	hold, err := callFleet(ctx, app, purges.CreateHold, request)
+	if err != nil {
 		return nil, fmt.Errorf("create the export's hold: %w", err)
+	}
+	if request.Timestamp = hold.Timestamp; export.hasVersions {
+		// If the GC threshold has just passed the read timestamp, the first page reports that.
+		export.header.StartTimestamp = min(hold.Timestamp, export.header.ReadTimestamp)
 	}
 	// Renewals are not canceled in flight, so that none can follow the release.
 	ctx = context.WithoutCancel(ctx)

@@ -156,6 +156,10 @@ func (load *importer) readLine(text []byte) (err error) {
 		return err
 	}
 	switch {
+	case line.Header != nil && line.Header.Version == versionsFormatVersion:
+		return fmt.Errorf("the export has version %d, from --versions; importing it would restore deleted rows", versionsFormatVersion)
+	case line.DeletedTimestamp != 0, line.OverwrittenTimestamp != 0:
+		return errors.New("the row is a deleted or overwritten version from 'export --versions'")
 	case load.footer != nil, line.Header != nil && (load.header != nil || load.rowCount > 0):
 		return errors.New("the file holds more than one export; import each by itself")
 	case line.Header != nil:

@@ -31,6 +31,7 @@ var requiredLevels = map[string]security.Level{
 	"/tidemark.v1.Purges/CreateHold":      security.LevelUser,
 	"/tidemark.v1.Purges/ListHolds":       security.LevelUser,
 	"/tidemark.v1.Purges/ReleaseHold":     security.LevelUser,
+	"/tidemark.v1.Purges/ScanVersions":    security.LevelUser,
 	"/tidemark.v1.Purges/CreateSeal":      security.LevelUser,
 	"/tidemark.v1.Purges/ListSeals":       security.LevelUser,
 	"/tidemark.v1.Purges/RemoveSeal":      security.LevelUser,

@@ -61,6 +61,8 @@ type ShardRequest struct {
 	CheckPreparedPuts *PreparedPutQuery `protobuf:"bytes,40,opt,name=check_prepared_puts,json=checkPreparedPuts,proto3" json:"check_prepared_puts,omitempty"`
 	// Return the first seals in this span, which starts at key.
 	ListSeals *tidemarkpb.Span `protobuf:"bytes,41,opt,name=list_seals,json=listSeals,proto3" json:"list_seals,omitempty"`
+	// Return the first page of versions in this span, which starts at key.
+	ScanVersions *tidemarkpb.ScanVersionsRequest `protobuf:"bytes,42,opt,name=scan_versions,json=scanVersions,proto3" json:"scan_versions,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -228,6 +230,13 @@ func (x *ShardRequest) GetCheckPreparedPuts() *PreparedPutQuery {
 func (x *ShardRequest) GetListSeals() *tidemarkpb.Span {
 	if x != nil {
 		return x.ListSeals
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetScanVersions() *tidemarkpb.ScanVersionsRequest {
+	if x != nil {
+		return x.ScanVersions
 	}
 	return nil
 }
@@ -425,9 +434,10 @@ type ShardResponse struct {
 	// The operation covered [key, covered_end). Empty means no bound.
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
-	IsInProgress  bool                 `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
-	VoterReport   *storepb.VoterReport `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
-	Seals         []*tidemarkpb.Span   `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
+	IsInProgress  bool                             `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	VoterReport   *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	Seals         []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
+	Versions      *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +524,13 @@ func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
 func (x *ShardResponse) GetSeals() []*tidemarkpb.Span {
 	if x != nil {
 		return x.Seals
+	}
+	return nil
+}
+
+func (x *ShardResponse) GetVersions() *tidemarkpb.ScanVersionsResponse {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -682,7 +699,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x8d\a\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xd4\a\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -707,7 +724,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x15check_decided_through\x18\x1e \x01(\x06R\x13checkDecidedThrough\x12Y\n" +
 	"\x13check_prepared_puts\x18( \x01(\v2).tidemark.coordinator.v1.PreparedPutQueryR\x11checkPreparedPuts\x120\n" +
 	"\n" +
-	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12\x1c\n" +
+	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12E\n" +
+	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
 	"\x10PreparedPutQuery\x12'\n" +
@@ -720,7 +738,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xe9\x02\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xa8\x03\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -730,7 +748,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"coveredEnd\x12$\n" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
-	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\"z\n" +
+	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
+	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\"z\n" +
 	"\rVoterRequests\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
@@ -755,22 +774,24 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 
 var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
-	(*ShardRequest)(nil),         // 0: tidemark.coordinator.v1.ShardRequest
-	(*PreparedPutQuery)(nil),     // 1: tidemark.coordinator.v1.PreparedPutQuery
-	(*ResultQuery)(nil),          // 2: tidemark.coordinator.v1.ResultQuery
-	(*Relay)(nil),                // 3: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),        // 4: tidemark.coordinator.v1.ShardResponse
-	(*VoterRequests)(nil),        // 5: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),       // 6: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                // 7: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),   // 8: tidemark.v1.Request
-	(*shardpb.Command)(nil),      // 9: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil), // 10: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),      // 11: tidemark.v1.Span
-	(*tidemarkpb.Error)(nil),     // 12: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),     // 13: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),  // 14: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),  // 15: tidemark.store.v1.VoterReport
+	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
+	(*PreparedPutQuery)(nil),                // 1: tidemark.coordinator.v1.PreparedPutQuery
+	(*ResultQuery)(nil),                     // 2: tidemark.coordinator.v1.ResultQuery
+	(*Relay)(nil),                           // 3: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 4: tidemark.coordinator.v1.ShardResponse
+	(*VoterRequests)(nil),                   // 5: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 6: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                           // 7: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 8: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 9: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 10: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 11: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 12: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.Error)(nil),                // 13: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 14: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 15: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 16: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 17: tidemark.v1.ScanVersionsResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	8,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -779,22 +800,24 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	2,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	1,  // 4: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
 	11, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	3,  // 6: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	11, // 7: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	10, // 8: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	12, // 9: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	13, // 10: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	14, // 11: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	15, // 12: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	11, // 13: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	0,  // 14: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	4,  // 15: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	13, // 16: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	3,  // 7: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	11, // 8: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	10, // 9: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	13, // 10: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	14, // 11: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	15, // 12: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	16, // 13: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	11, // 14: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	17, // 15: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	0,  // 16: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	4,  // 17: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	14, // 18: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }

@@ -165,6 +165,40 @@ class ReleaseHoldRequest(_message.Message):
     name: str
     def __init__(self, name: _Optional[str] = ...) -> None: ...
 
+class ScanVersionsRequest(_message.Message):
+    __slots__ = ("span", "start_timestamp", "read_timestamp", "older_than")
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    START_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    OLDER_THAN_FIELD_NUMBER: _ClassVar[int]
+    span: _kv_pb2.Span
+    start_timestamp: int
+    read_timestamp: int
+    older_than: int
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., start_timestamp: _Optional[int] = ..., read_timestamp: _Optional[int] = ..., older_than: _Optional[int] = ...) -> None: ...
+
+class Version(_message.Message):
+    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp")
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    DELETED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    OVERWRITTEN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    key: bytes
+    value: bytes
+    timestamp: int
+    deleted_timestamp: int
+    overwritten_timestamp: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ...) -> None: ...
+
+class ScanVersionsResponse(_message.Message):
+    __slots__ = ("versions", "next_request")
+    VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    NEXT_REQUEST_FIELD_NUMBER: _ClassVar[int]
+    versions: _containers.RepeatedCompositeFieldContainer[Version]
+    next_request: ScanVersionsRequest
+    def __init__(self, versions: _Optional[_Iterable[_Union[Version, _Mapping]]] = ..., next_request: _Optional[_Union[ScanVersionsRequest, _Mapping]] = ...) -> None: ...
+
 class SealRequest(_message.Message):
     __slots__ = ("span", "id")
     SPAN_FIELD_NUMBER: _ClassVar[int]

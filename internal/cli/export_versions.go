@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+)
+
+// writeVersions writes the remaining versions, by key and then newest first.
+func (export *exporter) writeVersions(ctx context.Context) error {
+	request := &pb.ScanVersionsRequest{
+		Span: pb.NewSpan(export.remaining), StartTimestamp: export.header.StartTimestamp, ReadTimestamp: export.header.ReadTimestamp,
+		OlderThan: export.olderThan,
+	}
+	for request != nil {
+		page, err := export.cluster.ScanVersions(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, version := range page.Versions {
+			line := &exportLine{
+				Timestamp: version.Timestamp, DeletedTimestamp: version.DeletedTimestamp, OverwrittenTimestamp: version.OverwrittenTimestamp,
+			}
+			if err := export.writeRow(line, version.Key, version.Value); err != nil {
+				return err
+			}
+		}
+		if request = page.NextRequest; request != nil {
+			export.printProgress(request.Span.Start)
+		}
+	}
+	return nil
+}

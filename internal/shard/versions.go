@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"fmt"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
+)
+
+// ScanVersions reads one page of a valid request from span, which begins the request's span.
+// A refusal is returned as a *pb.Error.
+func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keyspan.Span) (*pb.ScanVersionsResponse, error) {
+	query := lsm.HistoryQuery{
+		Span: span, Start: hlc.Timestamp(request.StartTimestamp), ReadTimestamp: hlc.Timestamp(request.ReadTimestamp),
+		OlderThan: hlc.Timestamp(request.OlderThan), MaxBytes: pb.MaxPageBytes,
+	}
+	state := machine.GetState()
+	view, failure := machine.acquireViewForState(state, span, query.ReadTimestamp)
+	if failure != nil {
+		return nil, failure
+	}
+	defer view.Release()
+	if threshold := max(state.GCThreshold, view.GetGCThreshold()); query.Start < threshold {
+		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "start_timestamp %d is below the GC threshold %d of shard %d",
+			query.Start, threshold, state.Descriptor.Id)
+		failure.Timestamp = uint64(threshold)
+		return nil, failure
+	}
+	versions, remaining, err := view.ScanHistory(query)
+	if err != nil {
+		return nil, fmt.Errorf("scan the versions up to timestamp %d: %w", query.ReadTimestamp, err)
+	}
+	page := &pb.ScanVersionsResponse{}
+	for _, version := range versions {
+		page.Versions = append(page.Versions, &pb.Version{
+			Key: version.Key, Value: version.Value, Timestamp: uint64(version.Timestamp),
+			DeletedTimestamp: uint64(version.DeletedTimestamp), OverwrittenTimestamp: uint64(version.OverwrittenTimestamp),
+		})
+	}
+	if remaining == nil {
+		remaining = &lsm.HistoryQuery{Span: keyspan.Span{Start: span.End}}
+	}
+	if unread := (keyspan.Span{Start: remaining.Span.Start, End: request.Span.End}); len(unread.Start) > 0 && !unread.IsEmpty() {
+		page.NextRequest = &pb.ScanVersionsRequest{
+			Span: pb.NewSpan(unread), StartTimestamp: request.StartTimestamp, ReadTimestamp: request.ReadTimestamp,
+			OlderThan: uint64(remaining.OlderThan),
+		}
+	}
+	return page, nil
+}
