@@ -17,7 +17,6 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Receipts, names and limits without the directory on the data path](purge-receipts.md)
 - [Named purges and request identity](named-purges.md)
 - [The size of a purge](purge-size-estimates.md)
-- [Multi-get, counts and usage](multi-get-and-usage.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
 - [Searching and expiring many receipts](receipt-search.md)
@@ -109,6 +108,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Review of deletion semantics](deletion-review.md)
 - [Review of the durability and identity fixes](durability-review.md)
 - [Test results of release 0.1.0](results-of-0.1.0.md)
+- [Review of replication and the cutoff fence](replication-review.md)
 
 ## Measurements
 
