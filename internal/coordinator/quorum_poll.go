@@ -51,21 +51,18 @@ func (poll *quorumPoll) start() {
 		poll.scheduleRetry(round, &poll.routeRetry, poll.start)
 		return
 	}
+	round.answered = make([]*storepb.VoterReport, 0, len(round.route.Shard.Replicas))
 	for _, voter := range round.route.Shard.Replicas {
 		if voter.IsVoter() {
-			poll.askVoter(round, voter.GetReplicaID(), 0, &routing.Retry{})
+			poll.askVoter(round, voter.GetReplicaID(), 0, nil)
 		}
 	}
 }
 
+// askVoter repeats its request until the voter's report counts. retry is nil for the first attempt.
 func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, campaignTerm uint64, retry *routing.Retry) {
 	job, descriptor := poll.call.job, round.route.Shard
-	request := &coordinatorpb.ShardRequest{
-		Key: poll.key, End: descriptor.End, GetVoterReport: true, Floor: uint64(poll.floor),
-		QueryLeader: poll.leaderWait > 0, CampaignTerm: campaignTerm,
-		IsDirectory: job.isDirectory, ShardId: descriptor.Id, Generation: descriptor.Generation, Term: round.route.Term,
-	}
-	job.coordinator.requestReport(voter.GetNode(), request, func(report *storepb.VoterReport) {
+	request := job.requestReport(voter.GetNode(), round.route, poll.key, func(report *storepb.VoterReport) {
 		switch {
 		case poll.round != round || job.isCancelled:
 		case report.CountsFor(descriptor, voter):
@@ -73,8 +70,12 @@ func (poll *quorumPoll) askVoter(round *pollRound, voter identity.ReplicaID, cam
 		case job.getRoutes().Find(poll.key).GetShard().GetGeneration() != descriptor.Generation:
 			poll.start()
 		default:
+			retry := cmp.Or(retry, &routing.Retry{})
 			poll.scheduleRetry(round, retry, func() { poll.askVoter(round, voter, 0, retry) })
 		}
+	})
+	mergeVoterRequest(request, &coordinatorpb.ShardRequest{
+		Key: poll.key, Floor: uint64(poll.floor), QueryLeader: poll.leaderWait > 0, CampaignTerm: campaignTerm,
 	})
 }
 
@@ -140,7 +141,7 @@ func (poll *quorumPoll) waitForLeader(round *pollRound) {
 			if report == candidate && poll.leaderWait >= poll.call.campaignDelay {
 				campaignTerm = report.Term
 			}
-			poll.askVoter(round, identity.ReplicaID(report.ReplicaId), campaignTerm, &routing.Retry{})
+			poll.askVoter(round, identity.ReplicaID(report.ReplicaId), campaignTerm, nil)
 		}
 		poll.waitForLeader(round)
 	})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -48,8 +49,11 @@ func (coordinator *Coordinator) startVoterPolls() {
 	voterMethod.Handle(coordinator.options.Endpoint, coordinator.handleVoterRequests)
 }
 
-// requestReport adds request, which it may change, to this cycle's message to node. done gets nil after any failure.
-func (coordinator *Coordinator) requestReport(node identity.NodeID, request *coordinatorpb.ShardRequest, done func(*storepb.VoterReport)) {
+// requestReport returns the request for the shard of route in this cycle's message to node. The caller passes it to
+// mergeVoterRequest. key is in the shard. done gets nil after any failure.
+func (job *job) requestReport(node identity.NodeID, route *pb.Route, key []byte, done func(*storepb.VoterReport),
+) *coordinatorpb.ShardRequest {
+	coordinator, descriptor := job.coordinator, route.Shard
 	batch := coordinator.voterPolls.openBatches[node]
 	if batch == nil || len(batch.message.Requests) == maxVoterRequestCount {
 		batch = &voterBatch{}
@@ -57,14 +61,16 @@ func (coordinator *Coordinator) requestReport(node identity.NodeID, request *coo
 		coordinator.options.Loop.Defer(env.PhasePropose, func() { coordinator.sendVoterBatch(node, batch) })
 	}
 	index := slices.IndexFunc(batch.message.Requests, func(other *coordinatorpb.ShardRequest) bool {
-		return other.ShardId == request.ShardId && other.Generation == request.Generation
+		return other.ShardId == descriptor.Id && other.Generation == descriptor.Generation
 	})
 	if index < 0 {
-		index, batch.message.Requests = len(batch.message.Requests), append(batch.message.Requests, request)
-	} else {
-		mergeVoterRequest(batch.message.Requests[index], request)
+		index, batch.message.Requests = len(batch.message.Requests), append(batch.message.Requests, &coordinatorpb.ShardRequest{
+			Key: key, End: descriptor.End, GetVoterReport: true,
+			IsDirectory: job.isDirectory, ShardId: descriptor.Id, Generation: descriptor.Generation, Term: route.Term,
+		})
 	}
 	batch.waiters = append(batch.waiters, voterWaiter{index, done})
+	return batch.message.Requests[index]
 }
 
 func mergeVoterRequest(merged, added *coordinatorpb.ShardRequest) {
