@@ -37,7 +37,16 @@ one block (143 µs among a million seals), and a checkpoint writes only changed 
 
 These are single runs on a shared machine. Smaller blocks should shorten the last row, at the price of more segments; that was not tried.
 
+So a million seals in one shard are not free. CPU time of `Apply` for each 200-byte put, in three alternating runs:
+
+| Writing tenants | No seal | 1,000,000 seals |
+|---|---|---|
+| 1,024 | 510, 349, 358 ns | 669, 600, 693 ns |
+| 262,144 | 370, 434, 570 ns | 1,910, 2,243, 2,394 ns |
+
 ## Tests
+
+`go test ./internal/simulation -run TestOffboardedTenant -offboardings 1000` passed 1,000 of 1,000 trials.
 
 Seven mutants each fail a scripted simulation: no wait for prepared puts, no check of the result, no fence, the claim's old cutoff,
 no check in `prepare`, an unclipped parent after a split, and seals left out of a snapshot. The unclipped parent survived at first,
