@@ -88,6 +88,9 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
 	replica.cacheMemberIDs()
 	replica.raft.SetConfiguration(listMembers(replica.state.Descriptor))
 	replica.earlyDescriptor = nil
+	// Raft stores a commit index only with the next append. Without it, a restart would return to the previous
+	// configuration, whose quorum can need a node that the operator has removed since.
+	replica.rejoin.storeHardState()
 	replica.watchPeers(previous, replica.state.Descriptor)
 	if replica.leadership != nil {
 		replica.leadership.updateFollowers()

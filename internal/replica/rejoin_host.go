@@ -24,7 +24,8 @@ type rejoinDriver struct {
 	nextProbeTime time.Duration
 	// waitStartTime is when the replica started, or stopped being Current.
 	waitStartTime time.Duration
-	// nextRecoveryTime leaves a recovery election time to finish before this replica starts another.
+	// nextRecoveryTime leaves a recovery election time to finish before this replica starts another. It still applies once
+	// the replica is Current, because its peers may nominate it from probe replies that precede the victory.
 	// Each tick extends it to the current timeout from recoveryStartTime: the first slow sync may be the election's own.
 	recoveryStartTime, nextRecoveryTime time.Duration
 	// unlistedLeader is a leader that joined the shard after this replica's descriptor, or zero.
@@ -65,7 +66,8 @@ func (driver *rejoinDriver) getRejoinRecord() rejoin.Record {
 	return driver.GetRecord(driver.replica.appliedRejoinTimestamp)
 }
 
-func (driver *rejoinDriver) storeRejoinRecord() {
+// storeHardState logs and syncs the term, the vote, the commit index and the rejoin record.
+func (driver *rejoinDriver) storeHardState() {
 	replica := driver.replica
 	_ = raftHost{replica}.Append(nil, replica.raft.GetHardState()) // Only entries can fail.
 	replica.host.Log.Sync(func() {})
@@ -75,7 +77,7 @@ func (driver *rejoinDriver) startRejoin(machine rejoin.Machine) {
 	now := driver.replica.host.Loop.GetMonotonicTime()
 	*driver = rejoinDriver{replica: driver.replica, Machine: machine, waitStartTime: now}
 	if driver.getStoredRejoinRecord() != driver.getRejoinRecord() {
-		driver.storeRejoinRecord()
+		driver.storeHardState()
 	}
 	driver.tickRejoin(now)
 }
@@ -186,7 +188,7 @@ func (driver *rejoinDriver) performRejoinAction(action rejoin.Action) {
 		replica.election.forgetLeader()
 	case rejoin.RecordLoss:
 		replica.logger.Warn("this replica has lost acknowledged entries, and catches up before it votes")
-		driver.storeRejoinRecord()
+		driver.storeHardState()
 		replica.host.Listener.OnDataLoss(replica)
 	case rejoin.ClearLoss:
 		replica.host.Listener.OnVerified(replica)
@@ -204,8 +206,7 @@ func (driver *rejoinDriver) becomeCurrent(isByWitness bool) {
 	} else {
 		replica.host.stats.Rejoins++
 	}
-	driver.nextRecoveryTime = 0
-	driver.storeRejoinRecord()
+	driver.storeHardState()
 	switch {
 	case replica.leadership != nil:
 	case replica.leaderID != 0 && replica.isLive(replica.leaderID):

@@ -94,9 +94,13 @@ func (driver *rejoinDriver) handleAdmission(message *Message) {
 
 func (driver *rejoinDriver) handleNomination(message *Message) {
 	var participants pb.RecoveryPermit
-	if err := participants.UnmarshalVT(message.Payload); err != nil {
+	switch err := participants.UnmarshalVT(message.Payload); {
+	case err != nil:
 		driver.replica.logger.Warn("ignoring a malformed nomination", "node", message.From.GetNode(), "error", err)
-	} else if driver.canStartRecovery() {
+	case driver.IsCurrent() && driver.replica.election.hasLiveLeader():
+		// The nomination or the leader is outdated. A recovery election would make the shard depend on every voter.
+		driver.replica.QueryLeader()
+	case driver.canStartRecovery():
 		driver.stepRejoin(rejoin.Nomination{
 			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
 			NextIncarnation: driver.replica.host.drawIncarnation(),
