@@ -9,9 +9,7 @@ const maxSkippedTime = 25 * time.Second
 func injectClockJump(target *machine, duration time.Duration) {
 	random := target.cluster.random
 	offset := drawDuration(random, 50*time.Millisecond, 20*time.Second) * drawElement[time.Duration](random, -1, 1)
-	// Fewer than three clocks cannot outvote a wrong one, and erasure then waits until they reach its timestamps.
-	isTolerated := target.cluster.hasLargeClockErrors || target.node.Liveness.GetStats().WatchedCount >= 2
-	if (target.index == 0 || target.cluster.hasLargeClockErrors) && random.IntN(2) == 0 && isTolerated {
+	if (target.index == 0 || target.cluster.hasLargeClockErrors) && random.IntN(2) == 0 {
 		offset *= 5000 // Up to a day.
 	}
 	target.cluster.printEvent("the clock of node %d is off by %v", target.id, offset)

@@ -31,7 +31,8 @@ func listDegradations() []degradation {
 			target.setSyncDuration(150 * time.Millisecond)
 			return func() { target.setSyncDuration(0) }
 		}},
-		{"slow link", (*machine).limitBandwidth},
+		{"link of 25 kB per second", func(target *machine) func() { return target.limitBandwidth(25_000) }},
+		{"link of 18 kB per second", func(target *machine) func() { return target.limitBandwidth(18_000) }},
 	}
 }
 
@@ -56,9 +57,9 @@ func (machine *machine) stopEachSecond() (repair func()) {
 	return func() { isRepaired = true }
 }
 
-// limitBandwidth queues what the machine sends. The link carries a follower's traffic, but not a leader's.
-func (machine *machine) limitBandwidth() (repair func()) {
-	const bytesPerSecond, maxQueueTime = 18_000, 3 * time.Second
+// limitBandwidth queues what the machine sends.
+func (machine *machine) limitBandwidth(bytesPerSecond int) (repair func()) {
+	const maxQueueTime = 3 * time.Second
 	var queueEndTime time.Duration
 	id := machine.id
 	return machine.cluster.world.AddInterceptor(func(from, _ identity.NodeID, _ transport.Channel, payload []byte) (time.Duration, bool) {
@@ -69,7 +70,7 @@ func (machine *machine) limitBandwidth() (repair func()) {
 		if queueEndTime-now > maxQueueTime {
 			return 0, true
 		}
-		queueEndTime = max(queueEndTime, now) + time.Duration(len(payload))*time.Second/bytesPerSecond
+		queueEndTime = max(queueEndTime, now) + time.Duration(len(payload))*time.Second/time.Duration(bytesPerSecond)
 		return queueEndTime - now, false
 	})
 }

@@ -20,14 +20,13 @@ type timedLoad struct {
 	// latencies receives those of the puts that start while it is set.
 	latencies *[]time.Duration
 	isStopped bool
-	// A script may set healthy and degraded to latencies whose p99 must be similar. They are pooled over the seeds.
+	// A script may set healthy and degraded to latencies whose p99 must be similar.
 	healthy, degraded []time.Duration
 }
 
 func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 	t.Parallel()
 	configure := func(parameters *parameters) { parameters.shardCount, parameters.isBalancing = 10, true }
-	var healthy, degraded []time.Duration
 	for seed := range uint64(3) {
 		runScript(t, seed, configure, func(scenario *scenario) {
 			load := &timedLoad{scenario: scenario, latencies: new([]time.Duration)}
@@ -43,11 +42,10 @@ func runTimedScenario(t *testing.T, clientCount int, script func(*timedLoad)) {
 			scenario.runFor(drawDuration(scenario.random, time.Second, 2*time.Second))
 			script(load)
 			load.isStopped = true
-			healthy, degraded = append(healthy, load.healthy...), append(degraded, load.degraded...)
+			if load.healthy != nil {
+				requireAtMost(t, fmt.Sprint("p99 of seed ", seed), computeP99(load.degraded), computeP99(load.healthy)*3/2)
+			}
 		})
-	}
-	if healthy != nil {
-		requireAtMost(t, "p99", computeP99(degraded), computeP99(healthy)*3/2)
 	}
 }
 
@@ -108,7 +106,8 @@ func (load *timedLoad) requireSmallCost(startFault func()) {
 func TestDegradedNodesCostAlmostNothing(t *testing.T) {
 	degradations := listDegradations()
 	for index, first := range degradations {
-		for _, selected := range [][]degradation{{first}, {first, first}, {first, degradations[(index+1)%len(degradations)]}} {
+		next := degradations[(index+1)%(len(degradations)-1)] // The last two differ only in their rate.
+		for _, selected := range [][]degradation{{first}, {first, first}, {first, next}} {
 			t.Run(fmt.Sprint(len(selected), " ", first.name, ", ", selected[len(selected)-1].name), func(t *testing.T) {
 				runTimedScenario(t, 1, func(load *timedLoad) {
 					order := load.random.Perm(founderCount)
