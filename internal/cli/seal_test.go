@@ -39,7 +39,8 @@ func TestSealRefusesPutsUntilItIsRemoved(t *testing.T) {
 
 func TestSealedPurgeChecksItsArgumentsAndLimitsBeforeItSeals(t *testing.T) {
 	t.Parallel()
-	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{}))
+	cluster := localtest.StartCluster(t, local.Options{})
+	runner := newCommandRunner(t, cluster)
 	runPurge := func(exitCode int, arguments ...string) string {
 		return runner.requireExit(exitCode, append([]string{"delete-range", "--prefix", "a/", "--yes"}, arguments...)...).stdout
 	}
@@ -49,10 +50,7 @@ func TestSealedPurgeChecksItsArgumentsAndLimitsBeforeItSeals(t *testing.T) {
 	runPurge(exitInvalidInput, "--seal", "--written-before", "1h")
 	runPurge(exitInvalidInput, "--seal", "--cutoff", "2024-01-01T00:00:00Z")
 	require.Contains(t, runPurge(exitSuccess, "--seal", "--dry-run", "--name", "offboard"), "1 row")
-	runner.requireExit(exitSuccess, "purge", "settings", "--max-size", "1")
-	require.Eventually(t, func() bool {
-		return runJSON[purgePreview](runner, "delete-range", "--prefix", "a/", "--seal", "--dry-run").Refusal != ""
-	}, purgeTestTimeout, purgeTestTimeout/1000)
+	runner.changePurgeSettings(cluster, "--max-size", "1")
 	runPurge(exitInvalidInput, "--seal")
 	runPurge(exitInvalidInput, "--seal", "--name", "offboard")
 	require.Empty(t, listSealRecords(runner))
