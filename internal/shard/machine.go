@@ -122,6 +122,7 @@ func (machine *Machine) publishState() {
 		panic(fmt.Sprintf("shard %d publishes index %d while the tree lacks %d of its tombstones",
 			machine.state.Descriptor.GetId(), machine.state.AppliedIndex, len(machine.tombstones)))
 	}
+	machine.state.updatePreparedBounds()
 	state := machine.state
 	machine.ownsRecords = false
 	machine.published.Store(&state)

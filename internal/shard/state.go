@@ -35,6 +35,8 @@ type State struct {
 	Pending  []*PendingWrite
 	// preparedIDs and pendingIDs parallel those lists, so that a search follows no pointers.
 	preparedIDs, pendingIDs []tombstone.RequestID
+	// preparedBounds parallels a prefix of Prepared.
+	preparedBounds []preparedBounds
 	// Receipts are the purges that the directory may not store yet, in the order of GetLogTimestamp.
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
@@ -50,7 +52,14 @@ type State struct {
 // below readTimestamp, or nil. readTimestamp is at most HighestTimestamp, so a write that this shard
 // has yet to decide does not qualify: its commit timestamp is that of a later entry here.
 func (state *State) FindBlockingWrite(span keyspan.Span, readTimestamp hlc.Timestamp) (newest *PreparedWrite) {
-	for _, prepared := range slices.Backward(state.Prepared) {
+	if len(state.Prepared) == 0 {
+		return nil
+	}
+	prefixes := makePrefixRange(span)
+	for index, prepared := range slices.Backward(state.Prepared) {
+		if state.isPreparedOutside(index, prefixes) {
+			continue
+		}
 		if hlc.Timestamp(prepared.Timestamp) > readTimestamp || prepared.Timestamp <= newest.GetTimestamp() || !prepared.Overlaps(span) {
 			continue
 		}
