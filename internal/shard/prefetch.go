@@ -7,7 +7,7 @@ import (
 
 // With hundreds of replicas per node, a machine's memory has left the CPU cache before its next Apply, and each
 // mutex operation waits for the cache misses before it. These functions overlap the misses. They belong to the
-// writer, and have no observable effect. See journal/apply-prefetch.md.
+// writer, and have no observable effect. See journal/request-path-profile.md.
 const (
 	maxPrefetchedEntryBytes   = 4 << 10
 	maxPrefetchedCommandCount = 16
