@@ -13,6 +13,7 @@ func TestInvalidReadsAreRefused(t *testing.T) {
 		"get_usage":           {Direct: true, GetUsage: &GetUsageRequest{Span: span}},
 		"read_timestamp is 5": {MultiGet: &MultiGetRequest{Keys: keys, ReadTimestamp: 5}},
 		"span is unset":       {GetUsage: &GetUsageRequest{}},
+		"written_after is 5":  {Scan: &ScanRequest{Span: span, WrittenAfter: 5}},
 		"both set":            {Scan: &ScanRequest{Span: span, KeysOnly: true, CountOnly: true}},
 		"2 operations":        {Scan: &ScanRequest{Span: span}, MultiGet: &MultiGetRequest{Keys: keys}},
 	} {

@@ -133,7 +133,7 @@ func (request *ScanRequest) Validate() *Error {
 	if failure := request.Span.Validate("span"); failure != nil {
 		return failure
 	}
-	return validateTimestamp("read_timestamp", request.ReadTimestamp)
+	return cmp.Or(validateTimestamp("read_timestamp", request.ReadTimestamp), validateTimestamp("written_after", request.WrittenAfter))
 }
 
 // Validate returns an INVALID_ARGUMENT error if the spans break a limit, or nil.

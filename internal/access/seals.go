@@ -1,18 +1,15 @@
 package access
 
-import (
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/keyspan"
-)
+import pb "github.com/wilvane/tidemark/api/tidemarkpb"
 
-// AdmitSealChange fails unless user may seal and unseal span. Otherwise revocations wait for the call of release.
-func (gate *Gate) AdmitSealChange(user string, span keyspan.Span) (release func(), failure *pb.Error) {
+// AdmitSealChange fails unless user may seal and unseal spans. Otherwise revocations wait for the call of release.
+func (gate *Gate) AdmitSealChange(user string, spans []*pb.Span) (release func(), failure *pb.Error) {
 	if isUnrestricted(user) {
 		return func() {}, nil
 	}
 	policy, failure := gate.GetPolicy(user)
-	if failure == nil {
-		failure = policy.AuthorizeSeal(user, span)
+	for index := 0; index < len(spans) && failure == nil; index++ {
+		failure = policy.AuthorizeSeal(user, spans[index].GetKeySpan())
 	}
 	if failure != nil {
 		return nil, failure

@@ -40,10 +40,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
 	case request.Request != nil:
 		handler.serveRequest()
+	case request.Command.GetChangeSeals() != nil && request.Principal != "":
+		handler.changeSealsForUser()
 	case request.Command != nil:
-		store.Propose(handler.shardID, request.Command, func(result shard.Result) {
-			handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{Error: result.Error, Timestamp: uint64(result.Timestamp)})
-		})
+		handler.proposeCommand()
 	case request.GetReadTimestamp:
 		span := keyspan.Span{Start: request.Key, End: request.End}.Intersect(route.Shard.GetKeySpan())
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
@@ -78,6 +78,12 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.finish(&coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d does not know the operation of a shard request", coordinator.options.NodeID)})
 	}
+}
+
+func (handler *shardHandler) proposeCommand() {
+	handler.coordinator.options.Store.Propose(handler.shardID, handler.request.Command, func(result shard.Result) {
+		handler.finishCovered(result.Descriptor, &coordinatorpb.ShardResponse{Error: result.Error, Timestamp: uint64(result.Timestamp)})
+	})
 }
 
 func (handler *shardHandler) serveRequest() {

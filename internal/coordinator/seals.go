@@ -21,8 +21,8 @@ const (
 
 // LogSealChange calls done once every shard of change's spans has applied it, with the highest of their timestamps.
 // After a failure, any of the shards may have applied it. ABORTED means that it needs a later fence.
-func (coordinator *Coordinator) LogSealChange(change *shardpb.ChangeSeals, done func(hlc.Timestamp, *pb.Error)) {
-	coordinator.visitSpans(change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+func (coordinator *Coordinator) LogSealChange(user string, change *shardpb.ChangeSeals, done func(hlc.Timestamp, *pb.Error)) {
+	coordinator.visitSpans(user, change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
 		part := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.IsRemoval, Fence: change.Fence}
 		return &coordinatorpb.ShardRequest{Command: &shardpb.Command{Kind: &shardpb.Command_ChangeSeals{ChangeSeals: part}}}
 	}, done)
@@ -31,16 +31,16 @@ func (coordinator *Coordinator) LogSealChange(change *shardpb.ChangeSeals, done 
 // WaitForPreparedPuts calls done once every put in spans that was prepared at or below through is resolved,
 // with a timestamp at or above their commit timestamps.
 func (coordinator *Coordinator) WaitForPreparedPuts(spans []*pb.Span, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
-	coordinator.visitSpans(spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+	coordinator.visitSpans("", spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{CheckPreparedPuts: &coordinatorpb.PreparedPutQuery{Spans: spans, Through: uint64(through)}}
 	}, done)
 }
 
 // visitSpans sends each shard of spans a request for those that overlap it.
-func (coordinator *Coordinator) visitSpans(spans []*pb.Span, buildRequest func([]*pb.Span) *coordinatorpb.ShardRequest,
+func (coordinator *Coordinator) visitSpans(user string, spans []*pb.Span, buildRequest func([]*pb.Span) *coordinatorpb.ShardRequest,
 	done func(hlc.Timestamp, *pb.Error),
 ) {
-	job, keys := &job{coordinator: coordinator, timeout: requestTimeout}, convertSpans(spans)
+	job, keys := &job{coordinator: coordinator, principal: user, timeout: requestTimeout}, convertSpans(spans)
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		var addressed keyspan.Span
 		job.newKeyCall(key, func(segment routing.Segment) *coordinatorpb.ShardRequest {
@@ -60,6 +60,21 @@ func (coordinator *Coordinator) visitSpans(spans []*pb.Span, buildRequest func([
 		job.isCancelled = true
 		done(highest, failure)
 	})
+}
+
+// changeSealsForUser checks the user again, because a revocation may have completed while the request was in the network.
+func (handler *shardHandler) changeSealsForUser() {
+	request, respond := handler.request, handler.respond
+	release, failure := handler.coordinator.options.AdmitSealChange(request.Principal, request.Command.GetChangeSeals().Spans)
+	if failure != nil {
+		handler.finish(&coordinatorpb.ShardResponse{Error: failure})
+		return
+	}
+	handler.respond = func(response *coordinatorpb.ShardResponse) {
+		respond(response)
+		release()
+	}
+	handler.proposeCommand()
 }
 
 func (handler *shardHandler) checkPreparedPuts(state *shard.State) *coordinatorpb.ShardResponse {

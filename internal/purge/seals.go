@@ -104,7 +104,7 @@ func (change *sealChange) logChange(fence uint64) {
 		}
 	}
 	command := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.isRemoval, Fence: fence}
-	coordinator.LogSealChange(command, func(logged hlc.Timestamp, failure *pb.Error) {
+	coordinator.LogSealChange(change.write.Purge.GetPrincipal(), command, func(logged hlc.Timestamp, failure *pb.Error) {
 		switch {
 		case failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
 			change.runAttempt()
@@ -130,10 +130,11 @@ func (service *Service) sealAndPurge(write *pb.WriteRequest, checksLimits bool, 
 	change.runAttempt()
 }
 
-// ChangeSeal seals or unseals the span of a valid request. After a failure, any part of the span may have changed.
-func (service *Service) ChangeSeal(request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
+// ChangeSeal seals or unseals the span of a valid request for user. After a failure, any part of the span may have changed.
+func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
 	// No write is sent under the marker's ID. Cancelling it records that the call is complete.
-	marker, coordinator := &pb.WriteRequest{RangeDeletes: []*pb.Span{request.Span}}, service.options.Coordinator
+	marker := &pb.WriteRequest{RangeDeletes: []*pb.Span{request.Span}, Purge: &pb.PurgeOptions{Principal: user}}
+	coordinator := service.options.Coordinator
 	if id := request.Id; id != nil {
 		if limit := service.options.Clock.GetPhysicalTime().Add(shard.RequestLifetime); hlc.Timestamp(id.Timestamp) > limit {
 			done(nil, newInvalidError("id.timestamp is %d, over %s ahead of the node's clock", id.Timestamp, shard.RequestLifetime))

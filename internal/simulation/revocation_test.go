@@ -57,6 +57,44 @@ func TestRevocationRefusesDelayedForwardedWrite(t *testing.T) {
 	})
 }
 
+func TestRevocationRefusesDelayedSealChange(t *testing.T) {
+	for _, operation := range []string{"create", "remove", "purge"} {
+		t.Run(operation, func(t *testing.T) {
+			runScenario(t, nil, func(scenario *scenario) {
+				tenant, gateway, span := scenario.newUserClient().user, scenario.listVoters()[1], makeKeySpan(1, 2)
+				isRemoval, delayedCount := operation == "remove", 0
+				changeSeal := func(isRemoval bool, done func(*pb.Error)) {
+					gateway.process.Post(func() {
+						gateway.node.Purges.ChangeSeal(tenant.name, scenario.newSealRequest(span), isRemoval,
+							func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+					})
+				}
+				scenario.requireSealChange(span, !isRemoval)
+				require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) { changeSeal(!isRemoval, done) }))
+				defer scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+					if decodeShardRequest(channel, payload).GetCommand().GetChangeSeals() == nil {
+						return 0, false
+					}
+					delayedCount++
+					return 30 * time.Second, false
+				})()
+				if operation == "purge" {
+					write := newSealedPurge("", span)
+					write.Purge.Principal = tenant.name
+					gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+				} else {
+					changeSeal(isRemoval, func(*pb.Error) {})
+				}
+				scenario.runFor(15 * time.Second)
+				require.Nil(scenario.t, scenario.runOnGate(scenario.listRunning()[0], tenant.revokeRole))
+				scenario.runFor(40 * time.Second)
+				require.NotZero(scenario.t, delayedCount)
+				require.Equal(scenario.t, isRemoval, scenario.tryWrite(scenario.makePut(1)).GetCode() == pb.ErrorCode_ERROR_CODE_SEALED)
+			})
+		})
+	}
+}
+
 func TestRevocationWaitsForProposedWrite(t *testing.T) {
 	runScenario(t, nil, func(scenario *scenario) {
 		const valueBytes = 3000

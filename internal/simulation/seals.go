@@ -35,7 +35,7 @@ func (cluster *cluster) changeSeal(span *pb.Span, isRemoval bool, attemptTimeout
 		}
 	}
 	sendAttempt := func(gateway *node.Node) {
-		gateway.Purges.ChangeSeal(request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
+		gateway.Purges.ChangeSeal("", request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 			if failure == nil {
 				cluster.world.Schedule(time.Microsecond, func() { finish(response, nil) })
 			}

@@ -189,7 +189,7 @@ func TestPausedAttemptDoesNotReverseALaterChange(t *testing.T) {
 				}
 				sendAttempt := func(target *node.Node, done func(*pb.Error)) {
 					if isRemoval || operation == "create" {
-						target.Purges.ChangeSeal(request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+						target.Purges.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
 					} else {
 						target.Serve(&pb.Request{Write: write}, func(response *pb.Response) { done(response.Error) })
 					}
