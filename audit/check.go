@@ -36,6 +36,10 @@ func checkRecord(record *record, report *report) {
 			checker.checkPurge(write)
 		}
 	}
+	for _, requested := range record.cutoffs {
+		checker.checkCutoffTime(requested)
+	}
+	checker.checkSeals()
 	checker.countRaces()
 }
 

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -26,12 +27,24 @@ func makeValidRecord() *record {
 			{span: span{"a", "z"}, requestedTimestamp: 29, pageTimestamps: []uint64{29}, replicaNode: 2, isReverse: true, rows: []row{{"b", 2, 20}, {"a", 1, 10}}},
 			{span: makeKeySpan("c"), pageTimestamps: []uint64{40}, startTime: 11, endTime: 12, rows: []row{{"c", 4, 40}}},
 		},
+		cutoffs:  []cutoffRecord{{span: span{"a", "c"}, cutoff: 19, startTime: 3, deadline: 3}},
 		receipts: map[string]receipt{"purge": {30, 10}},
 	}
 }
 
 func addTiedPut(record *record) {
 	record.writes = append(record.writes, &writeRecord{id: 6, puts: []string{"c"}, startTime: 7, endTime: 8, writeResult: writeResult{outcome: outcomeAcknowledged, commit: 40}})
+}
+
+// addSeal adds a purge that seals the key "s" from time 20 to time 31, and a put of that key.
+func addSeal(putTime time.Duration, result writeResult) func(*record) {
+	return func(record *record) {
+		record.receipts["seal"] = receipt{70, 60}
+		record.writes = append(record.writes, &writeRecord{
+			id: 6, rangeDeletes: []span{{"s", "t"}}, hasSeal: true, startTime: 20, endTime: 22, unsealStartTime: 30, unsealEndTime: 31,
+			writeResult: writeResult{outcome: outcomeAcknowledged, commit: 70, cutoff: 60, purgeID: "seal"},
+		}, &writeRecord{id: 7, puts: []string{"s"}, startTime: putTime, endTime: putTime, writeResult: result})
+	}
 }
 
 func TestEachWrongAnswerBreaksItsPromise(t *testing.T) {
@@ -54,6 +67,12 @@ func TestEachWrongAnswerBreaksItsPromise(t *testing.T) {
 		"false precondition passes":  {func(record *record) { record.writes[4].precondition.timestamp = 0 }, []promise{promisePreconditions}},
 		"two puts at one timestamp":  {addTiedPut, nil},
 		"each of two such puts wins": {func(record *record) { addTiedPut(record); record.reads[2].rows[0].writeID = 6 }, []promise{promiseRule}},
+		"cutoff is fixed late":       {func(record *record) { record.cutoffs[0].cutoff = 20 }, []promise{promiseCutoffTime}},
+		"cutoff is stale":            {func(record *record) { record.cutoffs[0].cutoff = 9 }, []promise{promiseCutoffTime}},
+		"put precedes a seal":        {addSeal(21, writeResult{outcome: outcomeAcknowledged, commit: 60}), nil},
+		"put survives a seal":        {addSeal(21, writeResult{outcome: outcomeAcknowledged, commit: 61}), []promise{promiseSeals}},
+		"seal refuses a put":         {addSeal(25, writeResult{outcome: outcomeSealed}), nil},
+		"removed seal refuses a put": {addSeal(32, writeResult{outcome: outcomeSealed}), []promise{promiseSeals}},
 		"receipt is lost":            {func(record *record) { clear(record.receipts) }, []promise{promiseReceipts}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -43,6 +43,12 @@ func (run *auditRun) startLoad(ctx context.Context, group *sync.WaitGroup) {
 		startRepeating(ctx, group, 5*time.Millisecond, run.repeatRead)
 		startRepeating(ctx, group, 2*time.Millisecond, run.runCacheableScan)
 	}
+	for range 4 {
+		startRepeating(ctx, group, 0, run.recordSeal)
+	}
+	startRepeating(ctx, group, 5*time.Millisecond, run.runMultiGet)
+	startRepeating(ctx, group, 5*time.Millisecond, run.auditScanOptions)
+	startRepeating(ctx, group, 20*time.Millisecond, func() { group.Go(run.recordCutoff) })
 }
 
 // writer is one client with one write in progress.

@@ -40,6 +40,8 @@ type keyHistory struct {
 	acknowledged runningMaximum
 	// observed has the timestamp of the last change that each read saw, at the time of its response.
 	observed runningMaximum
+	// sent has the commit timestamp of each applied write, at the time when it began. Both are complemented, which reverses their order.
+	sent runningMaximum
 }
 
 // findRow is the rule of docs/semantics.md. It returns zero for an absent key, and also the commit
@@ -58,6 +60,11 @@ func (history *keyHistory) findRow(readTimestamp uint64) (visible version, chang
 
 func (history *keyHistory) getAcknowledgedBefore(startTime time.Duration) uint64 {
 	return history.acknowledged.findBelow(uint64(startTime))
+}
+
+// getLowestCommitSentAfter returns the maximum uint64 if no applied write began after startTime.
+func (history *keyHistory) getLowestCommitSentAfter(startTime time.Duration) uint64 {
+	return ^history.sent.findBelow(^uint64(startTime))
 }
 
 // model holds the applied writes, key by key.
@@ -108,6 +115,7 @@ func buildModel(record *record) *model {
 		})
 		history.cutoffs.finishPoints()
 		history.acknowledged.finishPoints()
+		history.sent.finishPoints()
 	}
 	return built
 }
@@ -122,9 +130,11 @@ func (model *model) addWrite(write *writeRecord) {
 	for _, key := range model.listKeys(write.rangeDeletes...) {
 		model.histories[key].cutoffs = append(model.histories[key].cutoffs, point{write.commit, write.cutoff})
 	}
-	if write.outcome == outcomeAcknowledged {
-		for _, key := range model.listWrittenKeys(write) {
-			model.histories[key].acknowledged = append(model.histories[key].acknowledged, point{uint64(write.endTime), write.commit})
+	for _, key := range model.listWrittenKeys(write) {
+		history := model.histories[key]
+		history.sent = append(history.sent, point{^uint64(write.startTime), ^write.commit})
+		if write.outcome == outcomeAcknowledged {
+			history.acknowledged = append(history.acknowledged, point{uint64(write.endTime), write.commit})
 		}
 	}
 }

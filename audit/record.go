@@ -19,6 +19,7 @@ const (
 	outcomeUnknown outcome = iota
 	outcomeAcknowledged
 	outcomePreconditionFailed
+	outcomeSealed
 )
 
 // precondition requires that key has the version with timestamp, or none if that is zero.
@@ -50,6 +51,9 @@ type writeRecord struct {
 	// markerKey is among the puts of an abandoned write, and is never deleted. It reveals the outcome.
 	markerKey          string
 	startTime, endTime time.Duration
+	// The spans of a purge with hasSeal are unsealed between the two times.
+	hasSeal                        bool
+	unsealStartTime, unsealEndTime time.Duration
 	// request is the last attempt of a write that runToEnd made.
 	request *pb.WriteRequest
 	writeResult
@@ -89,6 +93,7 @@ type record struct {
 	startTime time.Time
 	writes    []*writeRecord
 	reads     []*readRecord
+	cutoffs   []cutoffRecord
 	receipts  map[string]receipt
 }
 
@@ -98,6 +103,12 @@ func (record *record) addWrite(write *writeRecord) {
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.writes = append(record.writes, write)
+}
+
+func (record *record) addCutoff(cutoff cutoffRecord) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	record.cutoffs = append(record.cutoffs, cutoff)
 }
 
 func (record *record) addRead(read *readRecord) {

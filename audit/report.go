@@ -18,6 +18,9 @@ const (
 	promiseFreshness     promise = "freshness"
 	promiseWriteOrder    promise = "write-order"
 	promiseCutoff        promise = "cutoff"
+	promiseCutoffTime    promise = "cutoff-time"
+	promiseSeals         promise = "seals"
+	promiseScanOptions   promise = "scan-options"
 	promiseRetries       promise = "retries"
 	promisePreconditions promise = "preconditions"
 	promiseNames         promise = "names"
@@ -31,8 +34,9 @@ const (
 )
 
 var promises = []promise{
-	promiseRule, promiseReplicas, promiseFreshness, promiseWriteOrder, promiseCutoff, promiseRetries, promisePreconditions,
-	promiseNames, promiseReceipts, promiseErasure, promiseImport, promiseLimits, promiseRecovery, promiseLinks,
+	promiseRule, promiseReplicas, promiseFreshness, promiseWriteOrder, promiseCutoff, promiseCutoffTime, promiseSeals, promiseScanOptions,
+	promiseRetries, promisePreconditions, promiseNames, promiseReceipts, promiseErasure, promiseImport, promiseLimits, promiseRecovery,
+	promiseLinks,
 }
 
 // report collects the results of the checks. It is safe for concurrent use.

@@ -83,8 +83,8 @@ func makeWriteRequest(write *writeRecord, id *pb.RequestId) *pb.WriteRequest {
 	if condition := write.precondition; condition != nil {
 		request.Precondition = &pb.Precondition{Key: []byte(condition.key), IfTimestamp: condition.timestamp, IfAbsent: condition.timestamp == 0}
 	}
-	if write.name != "" {
-		request.Purge = &pb.PurgeOptions{Name: write.name}
+	if write.name != "" || write.hasSeal {
+		request.Purge = &pb.PurgeOptions{Name: write.name, Seal: write.hasSeal}
 	}
 	return request
 }
@@ -98,6 +98,8 @@ func (run *auditRun) attemptWrite(request *pb.WriteRequest, timeout time.Duratio
 		return writeResult{outcome: outcomeAcknowledged, commit: response.Write.CommitTimestamp, cutoff: response.Write.Cutoff, purgeID: response.Write.PurgeId}, nil
 	case failure.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED:
 		return writeResult{outcome: outcomePreconditionFailed, actualTimestamp: failure.Timestamp}, nil
+	case failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED:
+		return writeResult{outcome: outcomeSealed}, nil
 	}
 	return writeResult{}, err
 }

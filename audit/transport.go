@@ -33,6 +33,12 @@ func sendRequest(target *node, request *pb.Request, timeout time.Duration) (resp
 	return response, page, err
 }
 
+func sendOnStreamWithTimeout(target *node, request *pb.Request) (*pb.Response, *pb.ScanResponse, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*attemptTimeout)
+	defer cancel()
+	return sendOnStream(ctx, target, request)
+}
+
 func sendOnStream(ctx context.Context, target *node, request *pb.Request) (*pb.Response, *pb.ScanResponse, error) {
 	exchangeBatch := exchangeOnGRPCStream
 	if rand.IntN(2) == 0 {
