@@ -117,7 +117,8 @@ func IsHotShard(requestRate float64, mean LeaderLoad) bool {
 
 // NeedsFinerShards reports whether a node that has nothing to transfer should split a shard.
 func NeedsFinerShards(own, mean LeaderLoad) bool {
-	return own.GetWeight() > stuckLeaderLoad*mean.GetWeight()
+	// A split is permanent, so the excess must exceed the sampling error, as in ShouldTransfer.
+	return own.GetWeight() > stuckLeaderLoad*mean.GetWeight()+math.Sqrt(max(own.RequestRate, 0))
 }
 
 // IsDivisible reports whether halves of a shard would still matter for balance.
