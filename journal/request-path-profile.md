@@ -29,6 +29,14 @@ Comparing 16-byte key prefixes first changed the share of `FindBlockingWrite`, i
 Total CPU per call was 29.9 and 30.5 µs before and 32.7 and 31.7 after in the first row, and 55.1 and 45.7 in the second.
 A shard whose keys share 16 bytes gains nothing.
 
+## Heap growth
+
+Fresh memory costs about 5 ms per MiB in this virtual machine, and a node that allocates 6 MB/s needs minutes to reach its heap goal.
+`PopulateAhead` was 8.2, 2.7 and 4.6% after 20, 100 and 185 s. A heap above its earlier peak is now collected every 10 s.
+In one pair of simultaneous runs, `PopulateAhead` fell from 10.2 to 6.1% and collection rose from 0.4 to 1.3%. CPU per call was 110.3
+before and 106.9 µs after, resident memory 640 and 507 MB, and read p99 30 and 32 ms. Where page faults are cheap, this costs
+about 1% of the CPU and saves only memory. Live data still needs fresh memory.
+
 ## Failed
 
 Deferring followers' applies and lazy appends for 1 s instead of 200 ms showed no gain: 115 against 110 µs per call, in one run.
