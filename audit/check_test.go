@@ -47,6 +47,16 @@ func addSeal(putTime time.Duration, result writeResult) func(*record) {
 	}
 }
 
+func TestAbandonedPurgeGetsTheCutoffOfItsReceipt(t *testing.T) {
+	record, results := makeValidRecord(), newReport()
+	abandoned := record.writes[3]
+	abandoned.rangeDeletes, abandoned.hasDefaultCutoff = []span{{"x", "y"}, {"a", "b"}}, true
+	record.listedCutoffs = map[purgeKey]uint64{{40, "a"}: 35}
+	checkRecord(record, results)
+	require.Empty(t, results.violations)
+	require.EqualValues(t, 35, abandoned.cutoff)
+}
+
 func TestEachWrongAnswerBreaksItsPromise(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		damage   func(*record)

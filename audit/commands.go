@@ -116,7 +116,7 @@ func (run *auditRun) readFinalState() {
 }
 
 func (run *auditRun) listReceipts() {
-	run.record.receipts = map[string]receipt{}
+	run.record.receipts, run.record.listedCutoffs = map[string]receipt{}, map[purgeKey]uint64{}
 	for request, hasMore := (&pb.ListPurgesRequest{Limit: 5000}), true; hasMore; {
 		var page *pb.ListPurgesResponse
 		err := run.retryUntilSuccess(recoveryTimeout, func() (err error) {
@@ -128,6 +128,7 @@ func (run *auditRun) listReceipts() {
 		run.checkPromise(promiseRecovery, err == nil, "list the receipts: %v", err)
 		for _, purge := range page.GetPurges() {
 			run.record.receipts[purge.Id] = receipt{purge.CommitTimestamp, purge.Cutoff}
+			run.record.listedCutoffs[purgeKey{purge.CommitTimestamp, string(purge.Spans[0].Start)}] = purge.Cutoff
 		}
 		request.PageToken = page.GetNextPageToken()
 		hasMore = request.PageToken != ""

@@ -87,14 +87,21 @@ type readRecord struct {
 // receipt is a listed purge.
 type receipt struct{ commit, cutoff uint64 }
 
+// purgeKey identifies a purge whose ID is unknown. start is the lowest bound of its spans.
+type purgeKey struct {
+	commit uint64
+	start  string
+}
+
 // record is everything that the clients sent and received. The mutex guards it during the run.
 type record struct {
-	mutex     sync.Mutex
-	startTime time.Time
-	writes    []*writeRecord
-	reads     []*readRecord
-	cutoffs   []cutoffRecord
-	receipts  map[string]receipt
+	mutex         sync.Mutex
+	startTime     time.Time
+	writes        []*writeRecord
+	reads         []*readRecord
+	cutoffs       []cutoffRecord
+	receipts      map[string]receipt
+	listedCutoffs map[purgeKey]uint64
 }
 
 func (record *record) getTime() time.Duration { return time.Since(record.startTime) }
