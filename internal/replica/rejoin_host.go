@@ -43,12 +43,12 @@ func (replica *Replica) OpenRejoin(isCoveredByLoss bool) rejoin.Machine {
 	return rejoin.Open(replica.id, replica.host.drawIncarnation(), replica.rejoin.getStoredRejoinRecord(), isCoveredByLoss)
 }
 
-// OpenChildRejoin returns the incarnation of a shard that this replica has just split off.
-func (replica *Replica) OpenChildRejoin(isCoveredByLoss bool) rejoin.Machine {
+// OpenChildRejoin returns the incarnation of a split's child. This replica's state includes the split.
+func (replica *Replica) OpenChildRejoin(parent rejoin.Machine, isCoveredByLoss bool) rejoin.Machine {
 	view := &rejoin.View{
 		Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 	}
-	return replica.rejoin.OpenChild(view, replica.host.drawIncarnation(), isCoveredByLoss)
+	return parent.OpenChild(view, replica.host.drawIncarnation(), isCoveredByLoss)
 }
 
 // GetRejoin returns the incarnation, for the replica that continues this one's log after a snapshot.

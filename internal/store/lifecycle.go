@@ -53,14 +53,17 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			store.fail(err)
 			return
 		}
-		// The child may have existed before, if the manifest has lost this split.
-		isCoveredByLoss := !store.loss.isComplete(local.id) || local.replica.GetLogGroup().WasRemoved()
-		incarnation, campaignDelay := parent.OpenChildRejoin(isCoveredByLoss), time.Duration(0)
+		incarnation, campaignDelay := parent.OpenChildRejoin(parent.GetRejoin(), store.isChildCoveredByLoss(local)), time.Duration(0)
 		if !parent.IsLeader() {
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
 		store.startReplica(local, incarnation, campaignDelay)
 	}
+}
+
+// isChildCoveredByLoss reports whether child may have existed before, as when the manifest has lost its split.
+func (store *Store) isChildCoveredByLoss(child *localShard) bool {
+	return !store.loss.isComplete(child.id) || child.replica.GetLogGroup().WasRemoved()
 }
 
 // stopReplica closes the shard's replica, if it has one, and then calls done. The shard stays

@@ -11,6 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -175,7 +176,8 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 		return
 	}
 	local := store.shardsByID[snapshot.spec.ShardID]
-	if local == nil {
+	isNew := local == nil
+	if isNew {
 		local = store.reserveShard(snapshot.spec.ShardID, snapshot.spec.ReplicaID, snapshot.spec.Span)
 	}
 	previous := local.replica
@@ -214,9 +216,15 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 				respond(makeRefusal("install the snapshot: %v", installErr))
 				return
 			}
-			incarnation := local.replica.OpenRejoin(true)
-			if previous != nil {
+			var incarnation rejoin.Machine
+			switch {
+			case previous != nil:
 				incarnation = previous.GetRejoin()
+				store.recordSkippedSplits(previous, snapshot.spec.Span)
+			case isNew:
+				incarnation = store.openFirstRejoin(local)
+			default:
+				incarnation = local.replica.OpenRejoin(true)
 			}
 			store.stats.InstalledSnapshots++
 			store.startReplica(local, incarnation, childCampaignDelay)

@@ -85,12 +85,14 @@ type Store struct {
 	// checkNewReplica may be nil.
 	checkNewReplica func(identity.ShardID, pb.ReplicaRole) error
 
-	observers   []Observer
-	outgoing    outgoingSnapshots
-	incoming    map[identity.ShardID]*incomingSnapshot
-	maintenance maintenanceState
-	timestamps  timestampState
-	hasFailed   bool
+	observers []Observer
+	outgoing  outgoingSnapshots
+	incoming  map[identity.ShardID]*incomingSnapshot
+	// skippedSplits has one element for each snapshot that took a span from a Current replica.
+	skippedSplits []skippedSplit
+	maintenance   maintenanceState
+	timestamps    timestampState
+	hasFailed     bool
 }
 
 // localShard is a span that this node has reserved for a shard.
