@@ -108,3 +108,19 @@ split. The store's tests and the simulation cover those, and the host's encoding
   may read a socket first, and a probe then stopped the process. Thousands of seeds had passed.
 - Drawing incarnations shifted every seed, and one then showed an older fault: a transfer target drops the request while
   its disk counts as stalled, and the leader refused writes until its timeout. The leader now repeats the request.
+
+## Stalls that long seed runs found
+
+None lost a write. Each is now a scripted scenario that fails on all ten seeds without its fix.
+
+| Stall | Cause | Fix |
+|---|---|---|
+| Three voters restart after a finished move, two disks are lost, and the replaced node is gone. `recover` does not help. | A commit index was stored only with the next append, so they returned to the joint configuration. | Applying a membership change syncs the commit index. |
+| Four voters are Unproven without a restart, and the fifth fails. | Probe replies from before a victory produced nominations. A voter that had just become Current accepted one, and deposed the winner. | The election's timeout outlasts becoming Current. A Current follower of a live leader queries it instead. |
+| Two voters skip a split by a snapshot of the parent, and two others fail. | A child that a snapshot created was Unproven. | The node remembers the span that a snapshot took from a Current parent. The first child for each key of it starts as if the split had been applied. |
+
+- For the first, I considered letting a permit use the logged end of a joint configuration. That is unsafe: three voters
+  that do not know the joint configuration to be committed are still a quorum of the old one. The stall remains if
+  all three survivors crash before that sync.
+- My first version of the third let a span be used twice. An old, wide child could then split off a replica that had voted and
+  moved away. The exhaustive check does not model this path; only the simulation covers it.
