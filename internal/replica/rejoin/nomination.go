@@ -48,6 +48,14 @@ func (machine *Machine) handlePermit(permit Permit) {
 // isPermitted reports whether every voter is excluded by the permit, or has replied with the listed incarnation.
 // The latter must be a quorum by themselves: the operator has not checked the disk of a voter that returns.
 func (machine *Machine) isPermitted(voters *pb.ShardDescriptor, statuses []Status) bool {
+	// A listed voter that joined after all of these may hold commits that they lack, so they first catch up with it.
+	if slices.ContainsFunc(machine.permit, func(listed Participant) bool {
+		return listed.Incarnation != 0 && !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
+			return member.IsVoter() && member.GetReplicaID() >= listed.ID
+		})
+	}) {
+		return false
+	}
 	isAsListed := func(id identity.ReplicaID) bool {
 		listed, status := findParticipant(machine.permit, id), findStatus(statuses, id)
 		return listed != nil && status != nil && status.Incarnation == listed.Incarnation

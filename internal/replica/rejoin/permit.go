@@ -8,12 +8,16 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// MakePermit returns the permit for a shard whose replicas gave reports. It lists each of them, and as
-// missing every other voter that one of them knows.
+// MakePermit returns the permit for a shard whose replicas gave reports. It lists every voter that one of them
+// knows, as missing unless it gave a report.
 func MakePermit(shardID identity.ShardID, reports map[identity.NodeID]*pb.ReplicaStatus) *pb.RecoveryPermit {
 	replicas := map[uint64]*pb.RecoveryReplica{}
+	isVoter := map[uint64]bool{}
 	for node, report := range reports {
 		for _, member := range report.Route.GetShard().GetReplicas() {
+			if member.IsVoter() {
+				isVoter[member.Id] = true
+			}
 			if member.GetNode() == node {
 				replicas[member.Id] = &pb.RecoveryReplica{
 					ReplicaId: member.Id, Incarnation: report.Incarnation, HasLostData: report.HasLostData,
@@ -24,7 +28,7 @@ func MakePermit(shardID identity.ShardID, reports map[identity.NodeID]*pb.Replic
 		}
 	}
 	permit := &pb.RecoveryPermit{ShardId: uint64(shardID)}
-	for _, id := range slices.Sorted(maps.Keys(replicas)) {
+	for _, id := range slices.Sorted(maps.Keys(isVoter)) {
 		permit.Replicas = append(permit.Replicas, replicas[id])
 	}
 	return permit
