@@ -22,6 +22,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Searching and expiring many receipts](receipt-search.md)
 - [Deduplication results and tombstones in memory](sealed-results.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
+- [Seals](seals.md)
 
 ## Replication and elections
 
@@ -55,6 +56,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Reads behind deletes](reads-behind-deletes.md)
 - [A cache of repeated scans](page-cache.md)
 - [Cold reads and fan-in](cold-reads.md)
+- [Multi-get, counts and usage](multi-get-and-usage.md)
 
 ## Storage
 
@@ -82,6 +84,9 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Starved nodes](starved-nodes.md)
 - [Latency after an overload](overload-recovery.md)
 - [Revocation](revocation.md)
+- [Which request path reaches the speed targets](request-path.md)
+- [The profile after the rebuild of the request path](request-path-profile.md)
+- [Budgets that add up on small nodes](small-node-memory.md)
 
 ## Clients
 
