@@ -77,7 +77,13 @@ func (gate *Gate) WaitForRoles(done func(*pb.Error)) {
 				done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "nodes %v have not confirmed that they enforce the current roles", laggingNodes))
 				return
 			}
-			gate.options.Coordinator.WaitForDecisions(done)
+			gate.options.FenceHoldReleases(func(failure *pb.Error) {
+				if failure != nil {
+					done(failure)
+				} else {
+					gate.options.Coordinator.WaitForDecisions(done)
+				}
+			})
 		})
 	})
 }

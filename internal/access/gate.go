@@ -26,6 +26,8 @@ type Options struct {
 	Coordinator *coordinator.Coordinator
 	Directory   *directory.Directory
 	Logger      *slog.Logger
+	// FenceHoldReleases is that method of the purge service.
+	FenceHoldReleases func(done func(*pb.Error))
 }
 
 // version is one value of the roles.

@@ -119,6 +119,7 @@ func Start(config Config) (*Node, error) {
 	}
 	node.Access = access.New(access.Options{
 		Loop: config.Loop, Endpoint: node.Endpoint, Coordinator: node.Coordinator, Directory: node.Directory, Logger: config.Logger,
+		FenceHoldReleases: func(done func(*pb.Error)) { node.Purges.FenceHoldReleases(done) },
 	})
 	node.Purges = purge.New(purge.Options{
 		NodeID: nodeID, History: config.History, ErasureDeadline: config.ErasureDeadline,

@@ -189,3 +189,15 @@ func (service *Service) ReleaseHold(name string, authorize func(*pb.Hold) *pb.Er
 		return authorize(released)
 	}, func(failure *pb.Error) { done(released, failure) })
 }
+
+// FenceHoldReleases succeeds once each ReleaseHold that is in progress has either committed or must call authorize again.
+// A release is conditional on the stored policy that it has read, so any change of the policy suffices.
+func (service *Service) FenceHoldReleases(done func(*pb.Error)) {
+	service.options.Directory.SyncSetting(policySettingName, func(failure *pb.Error) {
+		if failure != nil || len(service.ListHolds()) == 0 {
+			done(failure)
+		} else {
+			service.updatePolicy(func(*shardpb.GCPolicy) *pb.Error { return nil }, done)
+		}
+	})
+}

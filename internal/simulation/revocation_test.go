@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wilvane/tidemark/internal/checker"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -93,6 +95,41 @@ func TestRevocationRefusesDelayedSealChange(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		tenant, gateway, delayedCount := scenario.newUserClient().user, scenario.machines[0], 0
+		if gateway.node.Directory.IsLeader() {
+			gateway = scenario.machines[1]
+		}
+		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+			gateway.node.Purges.CreateHold(&pb.CreateHoldRequest{Name: "case", Span: pb.NewSpan(keyspan.Span{Start: makeKey(1)})},
+				purge.HoldOwner{}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+		}))
+		removeInterceptor := scenario.world.AddInterceptor(
+			func(from, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
+				if from != gateway.id || channel == transport.ChannelReplica || !bytes.Contains(payload, []byte("gc_policy")) {
+					return 0, false
+				}
+				delayedCount++
+				return 30 * time.Second, false
+			})
+		authorize := func(hold *pb.Hold) *pb.Error {
+			policy, _ := gateway.node.Access.GetPolicy(tenant.name)
+			return policy.AuthorizeHold(tenant.name, hold.Span.GetKeySpan())
+		}
+		gateway.process.Post(func() { gateway.node.Purges.ReleaseHold("case", authorize, func(*pb.Hold, *pb.Error) {}) })
+		scenario.runFor(25 * time.Second)
+		removeInterceptor()
+		require.Nil(scenario.t, scenario.runOnGate(scenario.machines[2], tenant.revokeRole))
+		scenario.runFor(40 * time.Second)
+		require.NotZero(scenario.t, delayedCount)
+		require.Len(scenario.t, gateway.node.Purges.ListHolds(), 1)
+		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+			gateway.node.Purges.ReleaseHold("case", func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+		}))
+	})
 }
 
 func TestRevocationWaitsForProposedWrite(t *testing.T) {

@@ -63,7 +63,10 @@ func (cluster *cluster) addUser() {
 
 func (user *user) grantRole(gate *access.Gate, done func(*pb.Error)) {
 	spans := []*pb.Span{pb.NewSpan(keyspan.Span{Start: makeKey(0)})}
-	role := &pb.Role{Name: user.name, Users: []string{user.name}, ReadSpans: spans, WriteSpans: spans, RangeDeleteSpans: spans, SealSpans: spans}
+	role := &pb.Role{
+		Name: user.name, Users: []string{user.name},
+		ReadSpans: spans, WriteSpans: spans, RangeDeleteSpans: spans, SealSpans: spans, HoldSpans: spans,
+	}
 	change := &pb.ChangeRoleRequest{Action: pb.ChangeRoleRequest_ACTION_ADD, Role: role}
 	gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) {
 		gate.AnnounceRoles(func() {})
