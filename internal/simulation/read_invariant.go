@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // votingPeriod is a time during which a replica was verified and had one term.
@@ -21,6 +22,24 @@ func (cluster *cluster) recordVotingPeriod(local *durableCopy) {
 	}
 	if local.state.IsVerified {
 		local.shard.votingPeriods[id] = append(periods, votingPeriod{local.state.Term, math.MaxUint64})
+	}
+}
+
+// recordVerifiedReplicas records, between two callbacks of a cycle, the replicas that have become verified since their last
+// inspection. Such a replica may confirm a read and raise its term before the next one. Its period ends in the current event.
+func (cluster *cluster) recordVerifiedReplicas(replicas []*replica.Replica) {
+	for _, running := range replicas {
+		shard := cluster.replication.findShard(running.GetShardID())
+		if shard == nil {
+			continue
+		}
+		periods := shard.votingPeriods[running.GetID()]
+		if count := len(periods); count > 0 && periods[count-1].lastEvent == math.MaxUint64 {
+			continue
+		}
+		if state := running.Inspect(); state.IsVerified {
+			shard.votingPeriods[running.GetID()] = append(periods, votingPeriod{state.Term, cluster.world.GetEventCount()})
+		}
 	}
 }
 

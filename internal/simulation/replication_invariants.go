@@ -82,10 +82,12 @@ func (cluster *cluster) observeReplication(observed *machine) {
 	var inspectedProgress raftlog.Progress
 	observeStep := func(isCycleEnd bool) {
 		progress := store.GetLogProgress()
+		replicas = store.AppendReplicas(replicas[:0])
 		if !isCycleEnd && progress == inspectedProgress {
+			cluster.recordVerifiedReplicas(replicas)
 			return
 		}
-		inspectedProgress, replicas = progress, store.AppendReplicas(replicas[:0])
+		inspectedProgress = progress
 		hasLostCopy := false
 		for _, running := range replicas {
 			index := slices.IndexFunc(copies, func(local *durableCopy) bool { return local.shard.id == running.GetShardID() })
