@@ -202,16 +202,21 @@ func (engine *Engine) listFiles() error {
 	return nil
 }
 
+// addRecoveredFile returns the file with this number. erasedThrough applies only if the set does not have it yet.
 func (set *fileSet) addRecoveredFile(number table.Number, erasedThrough hlc.Timestamp) *tableFile {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if set.files[number] == nil {
-		set.files[number] = &tableFile{number: number}
+		set.files[number] = &tableFile{number: number, erasedThrough: erasedThrough}
 		set.lastNumber = max(set.lastNumber, number)
 	}
-	file := set.files[number]
+	return set.files[number]
+}
+
+func (set *fileSet) raiseWatermark(file *tableFile, erasedThrough hlc.Timestamp) {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
 	file.erasedThrough = max(file.erasedThrough, erasedThrough)
-	return file
 }
 
 func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) {
@@ -220,10 +225,16 @@ func (engine *Engine) recoverTree(record *manifestpb.Checkpoint) (*Tree, error) 
 		file := engine.files.addRecoveredFile(table.Number(reference.Number), hlc.Timestamp(record.ErasedThrough))
 		tables = append(tables, liveTable{file: file, gcThreshold: hlc.Timestamp(reference.GcThreshold)})
 	}
+	// A file without the expected ID may hold rows of any age, so the checkpoint's watermark does not apply to it.
+	var openError error
 	for index, live := range tables {
-		if err := engine.openReferencedTable(live.file, table.ID(record.Tables[index].Id)); err != nil {
-			return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, err)
+		err := engine.openReferencedTable(live.file, table.ID(record.Tables[index].Id))
+		if openError = cmp.Or(openError, err); err == nil {
+			engine.files.raiseWatermark(live.file, hlc.Timestamp(record.ErasedThrough))
 		}
+	}
+	if openError != nil {
+		return nil, fmt.Errorf("recover shard %d: %w", record.ShardId, openError)
 	}
 	var tombstones []tombstone.Tombstone
 	for _, batch := range record.TombstoneBatches {
