@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/liveness"
@@ -46,7 +48,19 @@ func (leadership *leadership) canSucceed(follower *follower) bool {
 	role := leadership.replica.state.Descriptor.FindReplica(follower.ID.GetNode()).GetRole()
 	return (role == roleVoter || role == roleIncoming) &&
 		follower.isVerified && leadership.isKeepingUp(follower) &&
-		leadership.replica.host.Liveness.CanLead(follower.ID.GetNode())
+		(leadership.replica.host.Liveness.CanLead(follower.ID.GetNode()) || leadership.needsDrainingSuccessor(follower.ID.GetNode()))
+}
+
+// needsDrainingSuccessor reports whether node, whose only restriction is that it drains, must lead to finish a move:
+// an outgoing leader cannot end the joint configuration, and no remaining voter is unrestricted.
+func (leadership *leadership) needsDrainingSuccessor(node identity.NodeID) bool {
+	replica := leadership.replica
+	monitor, descriptor := replica.host.Liveness, replica.state.Descriptor
+	return descriptor.FindReplica(replica.host.Node).GetRole() == roleOutgoing &&
+		monitor.IsLive(node) && monitor.GetRestrictions(node) == liveness.RestrictionDraining &&
+		!slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
+			return (peer.Role == roleVoter || peer.Role == roleIncoming) && monitor.CanLead(peer.GetNode())
+		})
 }
 
 // isBetterSuccessor puts the followers that lag or have just stalled last.
