@@ -167,7 +167,7 @@ func (store *Store) truncateLog() {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch {
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
-		case logBytes <= 4*limit && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
+		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
 			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {
@@ -184,4 +184,12 @@ func (store *Store) truncateLog() {
 			pinning.GetLogGroup().Truncate(pin.LastIndex)
 		}
 	}
+}
+
+// getSnapshotLogLimit returns the size up to which the log is kept for snapshots in progress. Their duration grows
+// with the size of the tables, so the limit does too, within half of the free space above the disk's reserve.
+func (store *Store) getSnapshotLogLimit() int64 {
+	budgets, usage := store.options.Budgets, store.maintenance.diskUsage
+	unreservedBytes := max(0, int64(usage.AvailableBytes-budgets.getDiskReserve(usage)))
+	return 4*budgets.LogBytes + min(store.maintenance.compactions.tableBytes, unreservedBytes/2)
 }
