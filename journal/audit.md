@@ -158,6 +158,25 @@ review's other three findings remain open.
 
 The comment on the harness's `ComputeDigest` still says that a split changes the result.
 
+## The review of seals and the new reads
+
+This model-labelled review read seals, `export --versions`, multi-gets, scan options, the receipt search, selective erasure and the
+framed connections. It found that a delayed seal change or hold release [passed a revocation](revocation.md), and that `written_after`
+accepted a timestamp in the wrong unit. Two random comparisons with a model found nothing: 3,000 seeds of erasure with sparse garbage, and
+300 spans read as versions, multi-gets, keys and counts, over TLS and during splits.
+
+The auditor's first two runs failed, and the auditor was wrong. Since cutoffs have a time limit, it makes one attempt to get one, and
+otherwise lets the server choose. If it then abandoned that purge, it modelled it with cutoff 0, and reported the removed rows as lost.
+It now takes the cutoff from the receipt.
+
+Three defects were injected together, to see the new checks fail. No other promise had a violation.
+
+| Defect | Violations |
+|---|---|
+| The cutoff's time limit is 5 s | `cutoff-time`: 286 of 3,869 |
+| A participant of a cross-shard write ignores seals | `seals`: 1,115 of 5,925 |
+| Scans without values ignore `written_after` | `scan-options`: 235 of 489 |
+
 ## Changed fault tests
 
 ### After `3e81e89`

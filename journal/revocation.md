@@ -26,6 +26,10 @@ A wrong guess: a decommissioned node could be skipped, because the nodes that it
 cutoffs or claims of purge names, and a random seed found a cutoff served to a revoked user. Such a node now refuses users, and is
 skipped only once it has reported that it knows of its removal.
 
+Two later features lacked point 3, and a delayed message of each took effect after the revocation in a scripted simulation. A forwarded
+change of seals now carries its user. The release of a hold is a conditional write of the GC policy, so a revocation changes the
+policy's version instead. The creation of a hold deletes nothing, and may still finish.
+
 ## Routes
 
 Shard boundaries are keys. Clipping each route to the caller's spans was not enough: `GetRoutes` for one key still told whether that
