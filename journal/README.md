@@ -16,6 +16,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 
 - [Receipts, names and limits without the directory on the data path](purge-receipts.md)
 - [Named purges and request identity](named-purges.md)
+- [Ordering an import against purges](import-and-purges.md)
 - [The size of a purge](purge-size-estimates.md)
 - [Late copies of a value and the erasure report](late-copies-and-erasure.md)
 - [Holds and per-span watermarks](holds-and-span-watermarks.md)
@@ -107,6 +108,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [The checker](checker.md)
 - [What the simulation found](simulation.md)
 - [Simulation invariants and profiles](simulation-invariants.md)
+- [What long seed runs found](long-seed-runs.md)
 - [Injected bugs](injected-bugs.md)
 - [Real-process scenarios](chaos-scenarios.md)
 - [An auditor that shares nothing with the system](audit.md)

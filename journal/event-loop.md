@@ -214,3 +214,18 @@ On an idle machine the same load costs more, 371 and 372 µs, at a p99 of 22 ms 
 as short as the default allows, and a busy machine had only batched more. A node runs 1,040 cycles, 570 syncs, 8,300 socket calls and 21,000 messages
 each way per second, and two prompt followers cannot need fewer messages. The kernel has 40% of the profile, a third of that in context switches; the runtime's monitor
 thread has 5%. No function of the program exceeds 2%.
+
+## Shorter intervals at peak
+
+On a quiet 32-core machine, the rebuilt loop raised the read p99 at 250,000 rows/s from 9-17 ms to 31-33 ms. Two guesses were tested at
+90,000 rows/s, with one 8 s run per version on each of 35 busy eight-core virtual machines. The cells are medians.
+
+| Version | Rows/s per core | Write p50 / p99, ms | Read p50 / p99, ms |
+|---|---|---|---|
+| Intervals of 2 and 8 ms | 25,400 | 20 / 68 | 10 / 49 |
+| Both halved above 12,000 requests per second | 24,000 | 18 / 77 | 10 / 62 |
+| 2 and 8 ms, without cross-shard writes (other machines) | 27,700 | 18 / 58 | 8 / 45 |
+| Release 0.1.0 | 19,800 | 43 / 225 | 29 / 201 |
+
+Halving cost 5% of CPU and did not shorten the tail, so it was not kept. These machines were too noisy to exclude either guess. The
+unpaced window that the pacer measures every 8 s is an untested third one.
