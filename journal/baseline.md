@@ -57,5 +57,5 @@ virtual CPUs waited 13 to 26 s for the host during the baseline's runs, and unde
 ## Steady state at `6a319b3`
 
 Three runs at 250,000 rows/s gave 31,076, 30,200 and 32,794 rows/s per core, with a write p99 of 17, 18 and 47 ms and a read p99 of 8.2 to 8.3 ms.
-The runs at `df2a50d` in [the manual](../docs/performance.md#messaging) have a worse tail in two of three. They did not alternate with these,
+The runs at `df2a50d` in [the results of 0.1.0](results-of-0.1.0.md#messaging) have a worse tail in two of three. They did not alternate with these,
 so they neither show nor exclude a regression.
