@@ -123,3 +123,4 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Operating points, and PostgreSQL as the peer](operating-points.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
+- [Release 0.1.0 on many machines](fleet-of-0.1.0.md)
