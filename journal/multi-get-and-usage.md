@@ -48,3 +48,18 @@ calls in one run, except that Python's large scan ran once. The command line's t
 
 The simulation records a multi-get as one read of each key at the response's timestamp. With each shard choosing its own
 timestamp instead, 13 of 100 seeds fail.
+
+## Repeated attempts under slow transfers
+
+Six concurrent multi-gets of 16 MiB exceeded their deadline under the race detector. The coordinator withdrew each attempt after 300 ms of
+silence and repeated it for 10 s, because only writes had an allowance for their transfer. Durations of the test on eight cores:
+
+| Design | Finished runs | Duration |
+|---|---|---|
+| No allowance | 1 of 3 within 35 s | 9 s |
+| 4 s for each multi-get, which would also delay the bypass for small ones | 6 | 6 to 19 s |
+| The call's age, in the coordinator and the client | 8 | 8 to 22 s |
+| The call's age, in the coordinator (kept; on other machines) | 19 | 7 to 51 s |
+
+No run of the three designs failed; those still running when the sample ended are not counted. The client shares one check among the small calls
+of a route, which an allowance per call would defeat during a failover. It can therefore still repeat a call whose response is slow.

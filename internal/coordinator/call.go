@@ -167,8 +167,11 @@ func (call *shardCall) makeAttempt() {
 		call.job.send(node, segment.Route, request, timeout, call.handleResponse)
 		return
 	}
+	// The size of the response is unknown, and a repeated attempt adds to a slow transfer. Each attempt
+	// therefore tolerates as much more silence as the call has lasted.
+	transferTime := call.job.transferTime + call.job.getTime() - call.startTime
 	attempt := &routing.Attempt{
-		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: call.job.transferTime, Withdraw: call.handleFailure,
+		Node: node, Route: segment.Route, FindSegment: call.findSegment, TransferTime: transferTime, Withdraw: call.handleFailure,
 	}
 	call.job.coordinator.router.Watch(attempt)
 	call.job.addRoute(request, segment.Route)
