@@ -33,3 +33,9 @@ A waiting node kept its token in memory, so that a copy of its directory could n
 after the first had stored the founding record returned with new tokens, and left no quorum. Storing the token at the start would
 give every clone of a waiting machine the same identity. The first founder now asks each founder to store its token, in a second
 round of probes, just before it writes the record.
+
+## A stale member list at startup
+
+`TestClusterDoesNotGrowBeyondAShortJoinList` failed once on a busy machine. The founder was stopped half a second after the third node had
+joined, restarted with the short list, and kept running. The check ran only at startup, on the members that the node knew at that moment.
+It now repeats while the node runs.

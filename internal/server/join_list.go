@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -23,14 +24,30 @@ func (server *Server) checkJoinList(ctx context.Context, joiningToken string) er
 	if len(addresses) >= minSafeFounderCount {
 		return nil
 	}
-	results := server.probeAddresses(ctx, addresses, &pb.ProbeRequest{})
-	if !slices.Contains(addresses, server.config.AdvertiseAddress) && !containsToken(results, server.identity.Load().Token) {
-		return nil
-	}
-	memberCount, err := readOnLoop(ctx, server, func() int { return len(server.listMembers()) })
-	if err != nil || memberCount <= len(addresses) && (joiningToken == "" || containsToken(results, joiningToken)) {
+	isLarger, err := readOnLoop(ctx, server, func() bool { return len(server.listMembers()) > len(addresses) })
+	if err != nil || !isLarger && joiningToken == "" {
 		return err
+	}
+	results := server.probeAddresses(ctx, addresses, &pb.ProbeRequest{})
+	isListed := slices.Contains(addresses, server.config.AdvertiseAddress) || containsToken(results, server.identity.Load().Token)
+	if !isListed || !isLarger && containsToken(results, joiningToken) {
+		return nil
 	}
 	return fmt.Errorf("--join of %s is %v, and those nodes would create a second cluster if they lost their disks; "+
 		"for a larger cluster, restart them with at least %d addresses", server.config.AdvertiseAddress, addresses, minSafeFounderCount)
+}
+
+// watchJoinList repeats checkJoinList, because a restarted node may learn of a member only from its
+// peers. It returns nil once ctx is done.
+func (server *Server) watchJoinList(ctx context.Context) error {
+	for ticks := time.Tick(announcementInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+			if err := server.checkJoinList(ctx, ""); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+	}
 }

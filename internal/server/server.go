@@ -199,7 +199,9 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		}
 	}
 	go server.announceCluster(ctx)
-	<-ctx.Done()
+	if err := server.watchJoinList(ctx); err != nil {
+		return err
+	}
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.
 		return err
