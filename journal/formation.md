@@ -39,3 +39,6 @@ round of probes, just before it writes the record.
 `TestClusterDoesNotGrowBeyondAShortJoinList` failed once on a busy machine. The founder was stopped half a second after the third node had
 joined, restarted with the short list, and kept running. The check ran only at startup, on the members that the node knew at that moment.
 It now repeats while the node runs.
+
+A model-labelled review of the first version found that it also stopped a node whose event loop had stalled for 5 s, counted an emptied node
+and its old record as two members, and let an unlisted node probe forever.

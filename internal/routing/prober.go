@@ -187,7 +187,7 @@ func isResponsive(connections Connections, node identity.NodeID) bool {
 }
 
 // HasBetterPath reports whether a stalled attempt on node should be withdrawn and repeated. attemptRoute is the route
-// at its start and route the current one. transferTime is the result of GetTransferTime for its size.
+// at its start and route the current one. transferTime is the additional silence that its transfer may cause.
 func HasBetterPath(node identity.NodeID, attemptRoute, route *pb.Route, transferTime time.Duration, connections Connections) bool {
 	leader := identity.NodeID(route.GetLeaderNodeId())
 	silence, _ := connections.GetSilence(node)
