@@ -737,8 +737,10 @@ func (x *Copyset) GetNodeIds() []uint32 {
 type CacheFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The copy has every change up to this one.
-	Sequence      uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Records       []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	Sequence uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Records  []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// Zero in a file of an earlier release.
+	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *CacheFile) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *CacheFile) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 // Seed tells a node where the directory shard is.
@@ -1971,8 +1980,10 @@ type ServiceResponse struct {
 	Summaries []*NodeSummary `protobuf:"bytes,7,rep,name=summaries,proto3" json:"summaries,omitempty"`
 	Usages    []*ShardUsage  `protobuf:"bytes,8,rep,name=usages,proto3" json:"usages,omitempty"`
 	// Unset if the setting was never written.
-	Setting         *Record          `protobuf:"bytes,20,opt,name=setting,proto3" json:"setting,omitempty"`
-	Node            *NodeRecord      `protobuf:"bytes,30,opt,name=node,proto3" json:"node,omitempty"`
+	Setting *Record     `protobuf:"bytes,20,opt,name=setting,proto3" json:"setting,omitempty"`
+	Node    *NodeRecord `protobuf:"bytes,30,opt,name=node,proto3" json:"node,omitempty"`
+	// With node: the sequence of the last record of the change feed when node was read.
+	RecordSequence  uint64           `protobuf:"fixed64,31,opt,name=record_sequence,json=recordSequence,proto3" json:"record_sequence,omitempty"`
 	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2076,6 +2087,13 @@ func (x *ServiceResponse) GetNode() *NodeRecord {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *ServiceResponse) GetRecordSequence() uint64 {
+	if x != nil {
+		return x.RecordSequence
+	}
+	return 0
 }
 
 func (x *ServiceResponse) GetErasureEvidence() *ErasureEvidence {
@@ -2415,10 +2433,12 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vCopysetList\x12:\n" +
 	"\bcopysets\x18\x01 \x03(\v2\x1e.tidemark.directory.v1.CopysetR\bcopysets\"$\n" +
 	"\aCopyset\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"`\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x7f\n" +
 	"\tCacheFile\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
-	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\"h\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"h\n" +
 	"\x04Seed\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x126\n" +
 	"\taddresses\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\taddresses\"w\n" +
@@ -2532,7 +2552,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x12 \n" +
 	"\fread_node_id\x18\x1e \x01(\rR\n" +
 	"readNodeId\x120\n" +
-	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\xe0\x04\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\x89\x05\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2543,7 +2563,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tsummaries\x18\a \x03(\v2\".tidemark.directory.v1.NodeSummaryR\tsummaries\x129\n" +
 	"\x06usages\x18\b \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06usages\x127\n" +
 	"\asetting\x18\x14 \x01(\v2\x1d.tidemark.directory.v1.RecordR\asetting\x125\n" +
-	"\x04node\x18\x1e \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x12Q\n" +
+	"\x04node\x18\x1e \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x12'\n" +
+	"\x0frecord_sequence\x18\x1f \x01(\x06R\x0erecordSequence\x12Q\n" +
 	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\"\xcd\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
