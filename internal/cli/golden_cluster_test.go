@@ -41,6 +41,8 @@ type goldenCluster struct {
 	ErasedCommit   string `json:"erased_commit"`
 	HoldTimestamp  uint64 `json:"hold_timestamp,string"`
 	HoldExpiration int64  `json:"hold_expiration,string"`
+	// LegalHolds are the names of the holds that do not expire.
+	LegalHolds []string `json:"legal_holds"`
 }
 
 func TestGoldenClusters(t *testing.T) {
@@ -141,10 +143,14 @@ func (golden *goldenCluster) checkAnswers(t *testing.T, cluster *local.Cluster) 
 	settings, err := pb.NewPurgesClient(connection).GetSettings(t.Context(), &pb.GetPurgeSettingsRequest{})
 	require.NoError(t, err)
 	if remaining := time.Until(time.Unix(0, golden.HoldExpiration)); remaining > time.Minute {
-		require.Len(t, settings.Holds, 1)
+		require.Len(t, settings.Holds, 1+len(golden.LegalHolds))
 		require.Equal(t, golden.HoldTimestamp, settings.Holds[0].Timestamp)
 	} else if remaining < -time.Minute {
-		require.Empty(t, settings.Holds)
+		require.Len(t, settings.Holds, len(golden.LegalHolds))
+	}
+
+	for _, name := range golden.LegalHolds {
+		require.Contains(t, runner.requireExit(exitSuccess, "hold", "list").stdout, name)
 	}
 
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {

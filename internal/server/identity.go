@@ -21,7 +21,7 @@ import (
 const (
 	identityFileName = "IDENTITY"
 	// identityFormatVersion covers the whole directory: a release refuses a higher one before it opens any other file.
-	identityFormatVersion = 2
+	identityFormatVersion = 3
 )
 
 // nodeIdentity is the JSON content of the identity file.

@@ -35,6 +35,7 @@ type expectations struct {
 	ErasedCommit   string         `json:"erased_commit"`
 	HoldTimestamp  uint64         `json:"hold_timestamp,string"`
 	HoldExpiration uint64         `json:"hold_expiration,string"`
+	LegalHolds     []string       `json:"legal_holds"`
 }
 
 type command struct {
@@ -97,6 +98,7 @@ func main() {
 	generator.writeEveryKind(2)
 	generator.writeSettings(pb.NewPurgesClient(connection))
 	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", "row/")
+	generator.recordCommand([]string{"seals"}, "", "seal", "list")
 	generator.killDuringSplit(nodes, "row/800")
 	generator.expected.ShardStarts = []string{"", "row/100", "row/160", "row/300", "row/600", "row/800", "s"}
 	checkError(generator.cluster.RemoveWitnesses())
@@ -176,6 +178,14 @@ func (generator *generator) writeEveryKind(round int) {
 	batch := fmt.Sprintf(`{"op": "put", "key": "row/05%d", "value": "named"}`+"\n"+
 		`{"op": "delete_range", "start": "row/900", "end": "row/950"}`, round)
 	generator.recordCommit(generator.recordCommand(writeFields, batch, "batch", "-", "--name", "batch-"+suffix))
+
+	sealedPrefix := "row/12/sealed-" + suffix + "/"
+	runWrite("put", sealedPrefix+"1", "offboarded")
+	generator.recordCommit(generator.recordCommand(writeFields, "",
+		"delete-range", "--prefix", sealedPrefix, "--seal", "--name", "sealed-"+suffix, "--yes"))
+	generator.runCommand("", "seal", "remove", "--prefix", sealedPrefix+"open/")
+	generator.runCommand("", "hold", "create", "--prefix", sealedPrefix, "--name", "legal-hold-"+suffix)
+	generator.expected.LegalHolds = append(generator.expected.LegalHolds, "legal-hold-"+suffix)
 
 	newPut := func(index int) *pb.Mutation {
 		return &pb.Mutation{Key: []byte(formatKey(index + round)), Value: []byte("retried")}
