@@ -152,8 +152,10 @@ type ListNodesResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Nodes          []*NodeInfo            `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,2,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The directory did not confirm the records, so they may lack acknowledged changes.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListNodesResponse) Reset() {
@@ -198,6 +200,13 @@ func (x *ListNodesResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *ListNodesResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type NodeInfo struct {
@@ -351,7 +360,8 @@ type DrainNodeRequest struct {
 	// Drain even if stopping the node would cost a shard its quorum.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// End the drain instead.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel        bool   `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Fence         *Fence `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,11 +417,19 @@ func (x *DrainNodeRequest) GetCancel() bool {
 	return false
 }
 
+func (x *DrainNodeRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type SetNodeStateRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// DECOMMISSIONING, ACTIVE or DESTROYED.
 	State         NodeState `protobuf:"varint,2,opt,name=state,proto3,enum=tidemark.v1.NodeState" json:"state,omitempty"`
+	Fence         *Fence    `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +478,13 @@ func (x *SetNodeStateRequest) GetState() NodeState {
 	return NodeState_NODE_STATE_ACTIVE
 }
 
+func (x *SetNodeStateRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type ListShardsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -499,7 +524,9 @@ func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 type ListShardsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory shard, then the data shards in key order.
-	Shards        []*ShardInfo `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardInfo `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// As in ListNodesResponse.
+	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +566,13 @@ func (x *ListShardsResponse) GetShards() []*ShardInfo {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ListShardsResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type ShardInfo struct {
@@ -760,6 +794,7 @@ type MoveReplicaRequest struct {
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	FromNodeId    uint32                 `protobuf:"varint,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId      uint32                 `protobuf:"varint,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,10 +850,18 @@ func (x *MoveReplicaRequest) GetToNodeId() uint32 {
 	return 0
 }
 
+func (x *MoveReplicaRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type TransferLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	NodeId        uint32                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -867,16 +910,24 @@ func (x *TransferLeaderRequest) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *TransferLeaderRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 var File_api_tidemarkpb_fleet_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/tidemarkpb/fleet.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x0f\n" +
 	"\rFleetResponse\"\x12\n" +
-	"\x10ListNodesRequest\"i\n" +
+	"\x10ListNodesRequest\"\x90\x01\n" +
 	"\x11ListNodesResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.tidemark.v1.NodeInfoR\x05nodes\x12'\n" +
-	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\"\xb8\x03\n" +
+	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\xb8\x03\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -893,17 +944,20 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	" \x01(\rR\vleaderCount\x12!\n" +
 	"\fstored_bytes\x18\v \x01(\x04R\vstoredBytes\x12!\n" +
 	"\frequest_rate\x18\f \x01(\x01R\vrequestRate\x120\n" +
-	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\"Y\n" +
+	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\"\x83\x01\n" +
 	"\x10DrainNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\\\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12(\n" +
+	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x86\x01\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x16.tidemark.v1.NodeStateR\x05state\"\x13\n" +
-	"\x11ListShardsRequest\"D\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x16.tidemark.v1.NodeStateR\x05state\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x13\n" +
+	"\x11ListShardsRequest\"k\n" +
 	"\x12ListShardsResponse\x12.\n" +
-	"\x06shards\x18\x01 \x03(\v2\x16.tidemark.v1.ShardInfoR\x06shards\"{\n" +
+	"\x06shards\x18\x01 \x03(\v2\x16.tidemark.v1.ShardInfoR\x06shards\x12%\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"{\n" +
 	"\tShardInfo\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x04R\vstoredBytes\x12!\n" +
@@ -915,16 +969,18 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x10PreSplitResponse\x12.\n" +
 	"\x13remaining_key_count\x18\x01 \x01(\rR\x11remainingKeyCount\x12,\n" +
 	"\x12moving_shard_count\x18\x02 \x01(\rR\x10movingShardCount\x12,\n" +
-	"\x12lagging_node_count\x18\x03 \x01(\rR\x10laggingNodeCount\"o\n" +
+	"\x12lagging_node_count\x18\x03 \x01(\rR\x10laggingNodeCount\"\x99\x01\n" +
 	"\x12MoveReplicaRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\rR\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x03 \x01(\rR\btoNodeId\"K\n" +
+	"to_node_id\x18\x03 \x01(\rR\btoNodeId\x12(\n" +
+	"\x05fence\x18\x04 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"u\n" +
 	"\x15TransferLeaderRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId*{\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence*{\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x01\x12\x1d\n" +
@@ -972,35 +1028,40 @@ var file_api_tidemarkpb_fleet_proto_goTypes = []any{
 	(*PreSplitResponse)(nil),      // 12: tidemark.v1.PreSplitResponse
 	(*MoveReplicaRequest)(nil),    // 13: tidemark.v1.MoveReplicaRequest
 	(*TransferLeaderRequest)(nil), // 14: tidemark.v1.TransferLeaderRequest
-	(*Route)(nil),                 // 15: tidemark.v1.Route
+	(*Fence)(nil),                 // 15: tidemark.v1.Fence
+	(*Route)(nil),                 // 16: tidemark.v1.Route
 }
 var file_api_tidemarkpb_fleet_proto_depIdxs = []int32{
 	4,  // 0: tidemark.v1.ListNodesResponse.nodes:type_name -> tidemark.v1.NodeInfo
 	0,  // 1: tidemark.v1.NodeInfo.state:type_name -> tidemark.v1.NodeState
-	0,  // 2: tidemark.v1.SetNodeStateRequest.state:type_name -> tidemark.v1.NodeState
-	9,  // 3: tidemark.v1.ListShardsResponse.shards:type_name -> tidemark.v1.ShardInfo
-	15, // 4: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
-	2,  // 5: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
-	5,  // 6: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
-	6,  // 7: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
-	7,  // 8: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
-	10, // 9: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
-	11, // 10: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
-	13, // 11: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
-	14, // 12: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
-	3,  // 13: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
-	1,  // 14: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
-	1,  // 15: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
-	8,  // 16: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
-	1,  // 17: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
-	12, // 18: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
-	1,  // 19: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
-	1,  // 20: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
-	13, // [13:21] is the sub-list for method output_type
-	5,  // [5:13] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 2: tidemark.v1.DrainNodeRequest.fence:type_name -> tidemark.v1.Fence
+	0,  // 3: tidemark.v1.SetNodeStateRequest.state:type_name -> tidemark.v1.NodeState
+	15, // 4: tidemark.v1.SetNodeStateRequest.fence:type_name -> tidemark.v1.Fence
+	9,  // 5: tidemark.v1.ListShardsResponse.shards:type_name -> tidemark.v1.ShardInfo
+	16, // 6: tidemark.v1.ShardInfo.route:type_name -> tidemark.v1.Route
+	15, // 7: tidemark.v1.MoveReplicaRequest.fence:type_name -> tidemark.v1.Fence
+	15, // 8: tidemark.v1.TransferLeaderRequest.fence:type_name -> tidemark.v1.Fence
+	2,  // 9: tidemark.v1.Fleet.ListNodes:input_type -> tidemark.v1.ListNodesRequest
+	5,  // 10: tidemark.v1.Fleet.DrainNode:input_type -> tidemark.v1.DrainNodeRequest
+	6,  // 11: tidemark.v1.Fleet.SetNodeState:input_type -> tidemark.v1.SetNodeStateRequest
+	7,  // 12: tidemark.v1.Fleet.ListShards:input_type -> tidemark.v1.ListShardsRequest
+	10, // 13: tidemark.v1.Fleet.SplitShard:input_type -> tidemark.v1.SplitShardRequest
+	11, // 14: tidemark.v1.Fleet.PreSplit:input_type -> tidemark.v1.PreSplitRequest
+	13, // 15: tidemark.v1.Fleet.MoveReplica:input_type -> tidemark.v1.MoveReplicaRequest
+	14, // 16: tidemark.v1.Fleet.TransferLeader:input_type -> tidemark.v1.TransferLeaderRequest
+	3,  // 17: tidemark.v1.Fleet.ListNodes:output_type -> tidemark.v1.ListNodesResponse
+	1,  // 18: tidemark.v1.Fleet.DrainNode:output_type -> tidemark.v1.FleetResponse
+	1,  // 19: tidemark.v1.Fleet.SetNodeState:output_type -> tidemark.v1.FleetResponse
+	8,  // 20: tidemark.v1.Fleet.ListShards:output_type -> tidemark.v1.ListShardsResponse
+	1,  // 21: tidemark.v1.Fleet.SplitShard:output_type -> tidemark.v1.FleetResponse
+	12, // 22: tidemark.v1.Fleet.PreSplit:output_type -> tidemark.v1.PreSplitResponse
+	1,  // 23: tidemark.v1.Fleet.MoveReplica:output_type -> tidemark.v1.FleetResponse
+	1,  // 24: tidemark.v1.Fleet.TransferLeader:output_type -> tidemark.v1.FleetResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_fleet_proto_init() }

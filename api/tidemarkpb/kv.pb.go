@@ -53,6 +53,9 @@ const (
 	ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT ErrorCode = 14
 	// The write puts a sealed key. No attempt with this ID will apply.
 	ErrorCode_ERROR_CODE_SEALED ErrorCode = 15
+	// A change that is later than the request's fence has applied. No attempt with this fence will take further
+	// effect; a change of seals may have applied on some shards. Retry with a new fence, and a write with a new ID.
+	ErrorCode_ERROR_CODE_STALE_FENCE ErrorCode = 16
 )
 
 // Enum value maps for ErrorCode.
@@ -74,6 +77,7 @@ var (
 		13: "ERROR_CODE_PERMISSION_DENIED",
 		14: "ERROR_CODE_CUTOFF_TIMEOUT",
 		15: "ERROR_CODE_SEALED",
+		16: "ERROR_CODE_STALE_FENCE",
 	}
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":         0,
@@ -92,6 +96,7 @@ var (
 		"ERROR_CODE_PERMISSION_DENIED":   13,
 		"ERROR_CODE_CUTOFF_TIMEOUT":      14,
 		"ERROR_CODE_SEALED":              15,
+		"ERROR_CODE_STALE_FENCE":         16,
 	}
 )
 
@@ -318,6 +323,70 @@ func (x *RequestId) GetUnboundClientId() uint64 {
 	return 0
 }
 
+// Fence keeps a delayed or abandoned change from undoing a later one. Get it from Purges.GetFence before the
+// first attempt of a change, and send it in every attempt. After STALE_FENCE, get a new one.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Tells a retry from another change with the same token. The server overwrites it.
+	RequestHash uint32 `protobuf:"fixed32,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	// The version of the roles that permitted the change, or zero if no role applies. The server overwrites it.
+	RolesSequence uint64 `protobuf:"fixed64,3,opt,name=roles_sequence,json=rolesSequence,proto3" json:"roles_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fence) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Fence) GetRequestHash() uint32 {
+	if x != nil {
+		return x.RequestHash
+	}
+	return 0
+}
+
+func (x *Fence) GetRolesSequence() uint64 {
+	if x != nil {
+		return x.RolesSequence
+	}
+	return 0
+}
+
 // Mutation puts or deletes one key.
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +399,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +411,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[2]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +424,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{2}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -396,7 +465,7 @@ type Precondition struct {
 
 func (x *Precondition) Reset() {
 	*x = Precondition{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +477,7 @@ func (x *Precondition) String() string {
 func (*Precondition) ProtoMessage() {}
 
 func (x *Precondition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[3]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +490,7 @@ func (x *Precondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Precondition.ProtoReflect.Descriptor instead.
 func (*Precondition) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{3}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Precondition) GetKey() []byte {
@@ -465,7 +534,7 @@ type PurgeMatch struct {
 
 func (x *PurgeMatch) Reset() {
 	*x = PurgeMatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +546,7 @@ func (x *PurgeMatch) String() string {
 func (*PurgeMatch) ProtoMessage() {}
 
 func (x *PurgeMatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[4]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +559,7 @@ func (x *PurgeMatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeMatch.ProtoReflect.Descriptor instead.
 func (*PurgeMatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PurgeMatch) GetVersionTimestamp() uint64 {
@@ -530,7 +599,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +611,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[5]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +624,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteRequest) GetId() *RequestId {
@@ -633,14 +702,16 @@ type PurgeOptions struct {
 	CutoffArgument string `protobuf:"bytes,10,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
 	// Seals the spans, and only then fixes the cutoff, so that they stay empty until Purges.RemoveSeal. It needs the
 	// seal permission. The write must have only range deletes, and no cutoff. After a failure, the spans may be sealed.
-	Seal          bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
+	// For a write with seal. Its token may also be the result of GetTimestamp for the spans.
+	Fence         *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +723,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[6]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +736,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PurgeOptions) GetName() string {
@@ -717,6 +788,13 @@ func (x *PurgeOptions) GetSeal() bool {
 	return false
 }
 
+func (x *PurgeOptions) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type WriteResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"fixed64,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
@@ -732,7 +810,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +822,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +835,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
@@ -800,7 +878,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +890,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +903,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetKey() []byte {
@@ -862,7 +940,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +952,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +965,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -922,7 +1000,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1012,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1025,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -976,7 +1054,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1066,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1079,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MultiGetRequest) GetKeys() [][]byte {
@@ -1029,7 +1107,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1119,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1132,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MultiGetResponse) GetRows() []*Row {
@@ -1080,7 +1158,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1170,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1183,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1126,7 +1204,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1216,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1229,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1190,7 +1268,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1280,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1293,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1288,7 +1366,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1378,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1391,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1358,7 +1436,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1448,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1461,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1425,7 +1503,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1515,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1528,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1476,7 +1554,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1566,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1579,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1535,7 +1613,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1625,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1638,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1650,7 +1728,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1740,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1753,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1744,7 +1822,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1834,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1847,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -1789,7 +1867,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1879,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1892,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -1833,7 +1911,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1923,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1936,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1879,7 +1957,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1969,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1982,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1935,7 +2013,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2025,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2038,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2004,7 +2082,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2094,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2107,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2070,7 +2148,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2160,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2173,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2153,7 +2231,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2243,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2256,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2212,7 +2290,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2302,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2315,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2264,7 +2342,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2354,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2367,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2314,7 +2392,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2404,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2417,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2391,7 +2469,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12*\n" +
-	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"J\n" +
+	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"g\n" +
+	"\x05Fence\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12!\n" +
+	"\frequest_hash\x18\x02 \x01(\aR\vrequestHash\x12%\n" +
+	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequence\"J\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -2413,7 +2495,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\x83\x02\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xad\x02\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2423,7 +2505,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0erequires_claim\x18\t \x01(\bR\rrequiresClaim\x12'\n" +
 	"\x0fcutoff_argument\x18\n" +
 	" \x01(\tR\x0ecutoffArgument\x12\x12\n" +
-	"\x04seal\x18\v \x01(\bR\x04seal\"\x8e\x01\n" +
+	"\x04seal\x18\v \x01(\bR\x04seal\x12(\n" +
+	"\x05fence\x18\f \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +
@@ -2544,7 +2627,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xe0\x03\n" +
+	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +
@@ -2562,7 +2645,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x14ERROR_CODE_DISK_FULL\x10\f\x12 \n" +
 	"\x1cERROR_CODE_PERMISSION_DENIED\x10\r\x12\x1d\n" +
 	"\x19ERROR_CODE_CUTOFF_TIMEOUT\x10\x0e\x12\x15\n" +
-	"\x11ERROR_CODE_SEALED\x10\x0f*u\n" +
+	"\x11ERROR_CODE_SEALED\x10\x0f\x12\x1a\n" +
+	"\x16ERROR_CODE_STALE_FENCE\x10\x10*u\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x19\n" +
@@ -2591,105 +2675,107 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
 	(*Span)(nil),                 // 2: tidemark.v1.Span
 	(*RequestId)(nil),            // 3: tidemark.v1.RequestId
-	(*Mutation)(nil),             // 4: tidemark.v1.Mutation
-	(*Precondition)(nil),         // 5: tidemark.v1.Precondition
-	(*PurgeMatch)(nil),           // 6: tidemark.v1.PurgeMatch
-	(*WriteRequest)(nil),         // 7: tidemark.v1.WriteRequest
-	(*PurgeOptions)(nil),         // 8: tidemark.v1.PurgeOptions
-	(*WriteResponse)(nil),        // 9: tidemark.v1.WriteResponse
-	(*Row)(nil),                  // 10: tidemark.v1.Row
-	(*GetRequest)(nil),           // 11: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 12: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),      // 13: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),     // 14: tidemark.v1.MultiGetResponse
-	(*GetUsageRequest)(nil),      // 15: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 16: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 17: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 18: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 19: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 20: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 21: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 22: tidemark.v1.Request
-	(*Response)(nil),             // 23: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 24: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 25: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 26: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 27: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 28: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 29: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 30: tidemark.v1.ShardDescriptor
-	(*Route)(nil),                // 31: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 32: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 33: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 34: tidemark.v1.GetRoutesResponse
+	(*Fence)(nil),                // 4: tidemark.v1.Fence
+	(*Mutation)(nil),             // 5: tidemark.v1.Mutation
+	(*Precondition)(nil),         // 6: tidemark.v1.Precondition
+	(*PurgeMatch)(nil),           // 7: tidemark.v1.PurgeMatch
+	(*WriteRequest)(nil),         // 8: tidemark.v1.WriteRequest
+	(*PurgeOptions)(nil),         // 9: tidemark.v1.PurgeOptions
+	(*WriteResponse)(nil),        // 10: tidemark.v1.WriteResponse
+	(*Row)(nil),                  // 11: tidemark.v1.Row
+	(*GetRequest)(nil),           // 12: tidemark.v1.GetRequest
+	(*GetResponse)(nil),          // 13: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),      // 14: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 15: tidemark.v1.MultiGetResponse
+	(*GetUsageRequest)(nil),      // 16: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 17: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 18: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 19: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 20: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 21: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 22: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 23: tidemark.v1.Request
+	(*Response)(nil),             // 24: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 25: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 26: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 27: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 28: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 29: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 30: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 31: tidemark.v1.ShardDescriptor
+	(*Route)(nil),                // 32: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 33: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 34: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 35: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
-	6,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
+	7,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
 	3,  // 1: tidemark.v1.WriteRequest.id:type_name -> tidemark.v1.RequestId
-	4,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
+	5,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
 	2,  // 3: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
-	5,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
-	8,  // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	10, // 6: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	10, // 7: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 8: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 9: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	10, // 10: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 11: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 12: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 13: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	7,  // 14: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	11, // 15: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	17, // 16: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	20, // 17: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	24, // 18: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	13, // 19: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	15, // 20: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	28, // 21: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	9,  // 22: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	12, // 23: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	19, // 24: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	21, // 25: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	25, // 26: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	16, // 27: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	31, // 28: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	22, // 29: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	23, // 30: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 31: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	31, // 32: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 33: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	29, // 34: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	30, // 35: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 36: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	31, // 37: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	32, // 38: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	7,  // 39: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	11, // 40: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	13, // 41: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	17, // 42: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	15, // 43: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	20, // 44: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	26, // 45: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	33, // 46: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	9,  // 47: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	12, // 48: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	14, // 49: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	18, // 50: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	16, // 51: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	21, // 52: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	27, // 53: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	34, // 54: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	47, // [47:55] is the sub-list for method output_type
-	39, // [39:47] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	6,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
+	9,  // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	4,  // 6: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
+	11, // 7: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	11, // 8: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 9: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 10: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	11, // 11: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 12: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 13: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 14: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	8,  // 15: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	12, // 16: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	18, // 17: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	21, // 18: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	25, // 19: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	14, // 20: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	16, // 21: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	29, // 22: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	10, // 23: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	13, // 24: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	20, // 25: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	22, // 26: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	26, // 27: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	17, // 28: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	32, // 29: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	23, // 30: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	24, // 31: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 32: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	32, // 33: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 34: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	30, // 35: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	31, // 36: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 37: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	32, // 38: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	33, // 39: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	8,  // 40: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	12, // 41: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	14, // 42: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	18, // 43: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	16, // 44: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	21, // 45: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	27, // 46: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	34, // 47: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	10, // 48: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	13, // 49: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	15, // 50: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	19, // 51: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	17, // 52: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	22, // 53: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	28, // 54: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	35, // 55: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	48, // [48:56] is the sub-list for method output_type
+	40, // [40:48] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2703,7 +2789,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

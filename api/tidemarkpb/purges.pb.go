@@ -750,6 +750,7 @@ type CreateHoldRequest struct {
 	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// How long the hold lasts from now, up to 7 days. Zero means until it is released.
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
+	Fence           *Fence `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -810,6 +811,13 @@ func (x *CreateHoldRequest) GetDurationSeconds() uint32 {
 		return x.DurationSeconds
 	}
 	return 0
+}
+
+func (x *CreateHoldRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 type ListHoldsRequest struct {
@@ -895,6 +903,7 @@ func (x *ListHoldsResponse) GetHolds() []*Hold {
 type ReleaseHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +943,13 @@ func (x *ReleaseHoldRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ReleaseHoldRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 // ScanVersionsRequest selects the versions that a read at some timestamp from start_timestamp to read_timestamp returns.
@@ -1141,19 +1157,64 @@ func (x *ScanVersionsResponse) GetNextRequest() *ScanVersionsRequest {
 	return nil
 }
 
+type GetFenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The spans of a change of seals, or of a purge with a seal. Empty for every other change.
+	SealSpans     []*Span `protobuf:"bytes,1,rep,name=seal_spans,json=sealSpans,proto3" json:"seal_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFenceRequest) Reset() {
+	*x = GetFenceRequest{}
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFenceRequest) ProtoMessage() {}
+
+func (x *GetFenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFenceRequest.ProtoReflect.Descriptor instead.
+func (*GetFenceRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetFenceRequest) GetSealSpans() []*Span {
+	if x != nil {
+		return x.SealSpans
+	}
+	return nil
+}
+
 type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The same in every attempt of a call. Once one has succeeded, no other changes anything.
-	// Without it, an attempt that got no response may take effect after a later call.
 	Id            *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Fence         *Fence     `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1226,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1239,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SealRequest) GetSpan() *Span {
@@ -1195,6 +1256,13 @@ func (x *SealRequest) GetId() *RequestId {
 	return nil
 }
 
+func (x *SealRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type SealResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// After CreateSeal, no put in the span commits above this timestamp until it is unsealed.
@@ -1205,7 +1273,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1285,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1298,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SealResponse) GetTimestamp() uint64 {
@@ -1249,7 +1317,7 @@ type ListSealsRequest struct {
 
 func (x *ListSealsRequest) Reset() {
 	*x = ListSealsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1329,7 @@ func (x *ListSealsRequest) String() string {
 func (*ListSealsRequest) ProtoMessage() {}
 
 func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1342,7 @@ func (x *ListSealsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsRequest.ProtoReflect.Descriptor instead.
 func (*ListSealsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSealsRequest) GetSpan() *Span {
@@ -1296,7 +1364,7 @@ type ListSealsResponse struct {
 
 func (x *ListSealsResponse) Reset() {
 	*x = ListSealsResponse{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1376,7 @@ func (x *ListSealsResponse) String() string {
 func (*ListSealsResponse) ProtoMessage() {}
 
 func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1389,7 @@ func (x *ListSealsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSealsResponse.ProtoReflect.Descriptor instead.
 func (*ListSealsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListSealsResponse) GetSeals() []*Span {
@@ -1352,7 +1420,7 @@ type GCHold struct {
 
 func (x *GCHold) Reset() {
 	*x = GCHold{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1432,7 @@ func (x *GCHold) String() string {
 func (*GCHold) ProtoMessage() {}
 
 func (x *GCHold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1445,7 @@ func (x *GCHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCHold.ProtoReflect.Descriptor instead.
 func (*GCHold) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GCHold) GetId() string {
@@ -1426,7 +1494,7 @@ type PurgeSettings struct {
 
 func (x *PurgeSettings) Reset() {
 	*x = PurgeSettings{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1506,7 @@ func (x *PurgeSettings) String() string {
 func (*PurgeSettings) ProtoMessage() {}
 
 func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1519,7 @@ func (x *PurgeSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeSettings.ProtoReflect.Descriptor instead.
 func (*PurgeSettings) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PurgeSettings) GetMaxBytes() uint64 {
@@ -1504,7 +1572,7 @@ type GetPurgeSettingsRequest struct {
 
 func (x *GetPurgeSettingsRequest) Reset() {
 	*x = GetPurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1584,7 @@ func (x *GetPurgeSettingsRequest) String() string {
 func (*GetPurgeSettingsRequest) ProtoMessage() {}
 
 func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1597,7 @@ func (x *GetPurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetPurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
 }
 
 // ChangePurgeSettingsRequest leaves the settings unchanged whose fields are zero.
@@ -1543,13 +1611,14 @@ type ChangePurgeSettingsRequest struct {
 	HoldTimestamp uint64 `protobuf:"fixed64,5,opt,name=hold_timestamp,json=holdTimestamp,proto3" json:"hold_timestamp,omitempty"`
 	// How long the hold lasts from now, up to 7 days. Zero releases it.
 	HoldSeconds   uint32 `protobuf:"varint,6,opt,name=hold_seconds,json=holdSeconds,proto3" json:"hold_seconds,omitempty"`
+	Fence         *Fence `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangePurgeSettingsRequest) Reset() {
 	*x = ChangePurgeSettingsRequest{}
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1630,7 @@ func (x *ChangePurgeSettingsRequest) String() string {
 func (*ChangePurgeSettingsRequest) ProtoMessage() {}
 
 func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_purges_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_purges_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1643,7 @@ func (x *ChangePurgeSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePurgeSettingsRequest.ProtoReflect.Descriptor instead.
 func (*ChangePurgeSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_purges_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ChangePurgeSettingsRequest) GetMaxBytes() uint64 {
@@ -1617,6 +1686,13 @@ func (x *ChangePurgeSettingsRequest) GetHoldSeconds() uint32 {
 		return x.HoldSeconds
 	}
 	return 0
+}
+
+func (x *ChangePurgeSettingsRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
@@ -1670,17 +1746,19 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x14expiration_timestamp\x18\x04 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
 	"\tprincipal\x18\x05 \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"\x97\x01\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"\xc1\x01\n" +
 	"\x11CreateHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
-	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\"\x12\n" +
+	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12(\n" +
+	"\x05fence\x18\x05 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x12\n" +
 	"\x10ListHoldsRequest\"<\n" +
 	"\x11ListHoldsResponse\x12'\n" +
-	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"(\n" +
+	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"R\n" +
 	"\x12ReleaseHoldRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xab\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
+	"\x05fence\x18\x02 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\xab\x01\n" +
 	"\x13ScanVersionsRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12%\n" +
@@ -1695,10 +1773,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\"\x8d\x01\n" +
 	"\x14ScanVersionsResponse\x120\n" +
 	"\bversions\x18\x01 \x03(\v2\x14.tidemark.v1.VersionR\bversions\x12C\n" +
-	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"\\\n" +
+	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +
+	"\x0fGetFenceRequest\x120\n" +
+	"\n" +
+	"seal_spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"\x86\x01\n" +
 	"\vSealRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12&\n" +
-	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\",\n" +
+	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\",\n" +
 	"\fSealResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"9\n" +
 	"\x10ListSealsRequest\x12%\n" +
@@ -1718,14 +1800,15 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x05holds\x18\x04 \x03(\v2\x13.tidemark.v1.GCHoldR\x05holds\x12'\n" +
 	"\x0fhistory_seconds\x18\x05 \x01(\x01R\x0ehistorySeconds\x128\n" +
 	"\x18erasure_deadline_seconds\x18\x06 \x01(\x01R\x16erasureDeadlineSeconds\"\x19\n" +
-	"\x17GetPurgeSettingsRequest\"\x80\x02\n" +
+	"\x17GetPurgeSettingsRequest\"\xaa\x02\n" +
 	"\x1aChangePurgeSettingsRequest\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\x04R\bmaxBytes\x12&\n" +
 	"\x0fmax_shard_count\x18\x02 \x01(\rR\rmaxShardCount\x12:\n" +
 	"\x19receipt_retention_seconds\x18\x03 \x01(\x04R\x17receiptRetentionSeconds\x12\x17\n" +
 	"\ahold_id\x18\x04 \x01(\tR\x06holdId\x12%\n" +
 	"\x0ehold_timestamp\x18\x05 \x01(\x06R\rholdTimestamp\x12!\n" +
-	"\fhold_seconds\x18\x06 \x01(\rR\vholdSeconds*\\\n" +
+	"\fhold_seconds\x18\x06 \x01(\rR\vholdSeconds\x12(\n" +
+	"\x05fence\x18\a \x01(\v2\x12.tidemark.v1.FenceR\x05fence*\\\n" +
 	"\n" +
 	"PurgeState\x12\x1b\n" +
 	"\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
@@ -1738,7 +1821,7 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
-	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\x83\a\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xc1\a\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +
@@ -1756,7 +1839,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"CreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n" +
 	"\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12A\n" +
 	"\n" +
-	"RemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
+	"RemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12<\n" +
+	"\bGetFence\x12\x1c.tidemark.v1.GetFenceRequest\x1a\x12.tidemark.v1.FenceB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
 var (
 	file_api_tidemarkpb_purges_proto_rawDescOnce sync.Once
@@ -1771,7 +1855,7 @@ func file_api_tidemarkpb_purges_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_purges_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_tidemarkpb_purges_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(PurgeState)(0),                    // 0: tidemark.v1.PurgeState
 	(ErasureDelayReason)(0),            // 1: tidemark.v1.ErasureDelayReason
@@ -1790,68 +1874,77 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*ScanVersionsRequest)(nil),        // 14: tidemark.v1.ScanVersionsRequest
 	(*Version)(nil),                    // 15: tidemark.v1.Version
 	(*ScanVersionsResponse)(nil),       // 16: tidemark.v1.ScanVersionsResponse
-	(*SealRequest)(nil),                // 17: tidemark.v1.SealRequest
-	(*SealResponse)(nil),               // 18: tidemark.v1.SealResponse
-	(*ListSealsRequest)(nil),           // 19: tidemark.v1.ListSealsRequest
-	(*ListSealsResponse)(nil),          // 20: tidemark.v1.ListSealsResponse
-	(*GCHold)(nil),                     // 21: tidemark.v1.GCHold
-	(*PurgeSettings)(nil),              // 22: tidemark.v1.PurgeSettings
-	(*GetPurgeSettingsRequest)(nil),    // 23: tidemark.v1.GetPurgeSettingsRequest
-	(*ChangePurgeSettingsRequest)(nil), // 24: tidemark.v1.ChangePurgeSettingsRequest
-	(*Span)(nil),                       // 25: tidemark.v1.Span
-	(*PurgeOptions)(nil),               // 26: tidemark.v1.PurgeOptions
-	(*RequestId)(nil),                  // 27: tidemark.v1.RequestId
+	(*GetFenceRequest)(nil),            // 17: tidemark.v1.GetFenceRequest
+	(*SealRequest)(nil),                // 18: tidemark.v1.SealRequest
+	(*SealResponse)(nil),               // 19: tidemark.v1.SealResponse
+	(*ListSealsRequest)(nil),           // 20: tidemark.v1.ListSealsRequest
+	(*ListSealsResponse)(nil),          // 21: tidemark.v1.ListSealsResponse
+	(*GCHold)(nil),                     // 22: tidemark.v1.GCHold
+	(*PurgeSettings)(nil),              // 23: tidemark.v1.PurgeSettings
+	(*GetPurgeSettingsRequest)(nil),    // 24: tidemark.v1.GetPurgeSettingsRequest
+	(*ChangePurgeSettingsRequest)(nil), // 25: tidemark.v1.ChangePurgeSettingsRequest
+	(*Span)(nil),                       // 26: tidemark.v1.Span
+	(*PurgeOptions)(nil),               // 27: tidemark.v1.PurgeOptions
+	(*Fence)(nil),                      // 28: tidemark.v1.Fence
+	(*RequestId)(nil),                  // 29: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
-	25, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
+	26, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
 	0,  // 1: tidemark.v1.Purge.state:type_name -> tidemark.v1.PurgeState
 	3,  // 2: tidemark.v1.Purge.delays:type_name -> tidemark.v1.ErasureDelay
 	1,  // 3: tidemark.v1.ErasureDelay.reason:type_name -> tidemark.v1.ErasureDelayReason
-	25, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
+	26, // 4: tidemark.v1.ListPurgesRequest.span:type_name -> tidemark.v1.Span
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
-	25, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
-	26, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	25, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	25, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
-	9,  // 10: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	25, // 11: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
-	15, // 12: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
-	14, // 13: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
-	25, // 14: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
-	27, // 15: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
-	25, // 16: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
-	25, // 17: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
-	25, // 18: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
-	21, // 19: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	4,  // 20: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 21: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 22: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	23, // 23: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	24, // 24: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 25: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 26: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 27: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	14, // 28: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
-	17, // 29: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
-	19, // 30: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
-	17, // 31: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
-	2,  // 32: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 33: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 34: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	22, // 35: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	22, // 36: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 37: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 38: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 39: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	16, // 40: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
-	18, // 41: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
-	20, // 42: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
-	18, // 43: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
-	32, // [32:44] is the sub-list for method output_type
-	20, // [20:32] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
+	27, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	26, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	26, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	28, // 10: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
+	9,  // 11: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	28, // 12: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
+	26, // 13: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
+	15, // 14: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
+	14, // 15: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
+	26, // 16: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
+	26, // 17: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	29, // 18: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	28, // 19: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
+	26, // 20: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	26, // 21: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	26, // 22: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	22, // 23: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	28, // 24: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
+	4,  // 25: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 26: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 27: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	24, // 28: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	25, // 29: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 30: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 31: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 32: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	14, // 33: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
+	18, // 34: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	20, // 35: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	18, // 36: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	17, // 37: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
+	2,  // 38: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 39: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 40: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	23, // 41: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	23, // 42: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 43: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 44: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 45: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	16, // 46: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
+	19, // 47: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	21, // 48: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	19, // 49: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	28, // 50: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
+	38, // [38:51] is the sub-list for method output_type
+	25, // [25:38] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }
@@ -1866,7 +1959,7 @@ func file_api_tidemarkpb_purges_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_purges_proto_rawDesc), len(file_api_tidemarkpb_purges_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Purges_CreateSeal_FullMethodName     = "/tidemark.v1.Purges/CreateSeal"
 	Purges_ListSeals_FullMethodName      = "/tidemark.v1.Purges/ListSeals"
 	Purges_RemoveSeal_FullMethodName     = "/tidemark.v1.Purges/RemoveSeal"
+	Purges_GetFence_FullMethodName       = "/tidemark.v1.Purges/GetFence"
 )
 
 // PurgesClient is the client API for Purges service.
@@ -64,6 +65,8 @@ type PurgesClient interface {
 	ListSeals(ctx context.Context, in *ListSealsRequest, opts ...grpc.CallOption) (*ListSealsResponse, error)
 	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
 	RemoveSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
+	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
+	GetFence(ctx context.Context, in *GetFenceRequest, opts ...grpc.CallOption) (*Fence, error)
 }
 
 type purgesClient struct {
@@ -194,6 +197,16 @@ func (c *purgesClient) RemoveSeal(ctx context.Context, in *SealRequest, opts ...
 	return out, nil
 }
 
+func (c *purgesClient) GetFence(ctx context.Context, in *GetFenceRequest, opts ...grpc.CallOption) (*Fence, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Fence)
+	err := c.cc.Invoke(ctx, Purges_GetFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PurgesServer is the server API for Purges service.
 // All implementations must embed UnimplementedPurgesServer
 // for forward compatibility.
@@ -225,6 +238,8 @@ type PurgesServer interface {
 	ListSeals(context.Context, *ListSealsRequest) (*ListSealsResponse, error)
 	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
 	RemoveSeal(context.Context, *SealRequest) (*SealResponse, error)
+	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
+	GetFence(context.Context, *GetFenceRequest) (*Fence, error)
 	mustEmbedUnimplementedPurgesServer()
 }
 
@@ -270,6 +285,9 @@ func (UnimplementedPurgesServer) ListSeals(context.Context, *ListSealsRequest) (
 }
 func (UnimplementedPurgesServer) RemoveSeal(context.Context, *SealRequest) (*SealResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveSeal not implemented")
+}
+func (UnimplementedPurgesServer) GetFence(context.Context, *GetFenceRequest) (*Fence, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFence not implemented")
 }
 func (UnimplementedPurgesServer) mustEmbedUnimplementedPurgesServer() {}
 func (UnimplementedPurgesServer) testEmbeddedByValue()                {}
@@ -508,6 +526,24 @@ func _Purges_RemoveSeal_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Purges_GetFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetFenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PurgesServer).GetFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Purges_GetFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PurgesServer).GetFence(ctx, req.(*GetFenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Purges_ServiceDesc is the grpc.ServiceDesc for Purges service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -562,6 +598,10 @@ var Purges_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveSeal",
 			Handler:    _Purges_RemoveSeal_Handler,
+		},
+		{
+			MethodName: "GetFence",
+			Handler:    _Purges_GetFence_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -302,6 +302,7 @@ type ChangeRoleRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Action        ChangeRoleRequest_Action `protobuf:"varint,1,opt,name=action,proto3,enum=tidemark.v1.ChangeRoleRequest_Action" json:"action,omitempty"`
 	Role          *Role                    `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Fence         *Fence                   `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +351,13 @@ func (x *ChangeRoleRequest) GetRole() *Role {
 	return nil
 }
 
+func (x *ChangeRoleRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 var File_api_tidemarkpb_roles_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_roles_proto_rawDesc = "" +
@@ -371,10 +379,11 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\bRoleList\x12'\n" +
 	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\"\x12\n" +
 	"\x10ListRolesRequest\"\x15\n" +
-	"\x13WaitForRolesRequest\"\xd1\x01\n" +
+	"\x13WaitForRolesRequest\"\xfb\x01\n" +
 	"\x11ChangeRoleRequest\x12=\n" +
 	"\x06action\x18\x01 \x01(\x0e2%.tidemark.v1.ChangeRoleRequest.ActionR\x06action\x12%\n" +
-	"\x04role\x18\x02 \x01(\v2\x11.tidemark.v1.RoleR\x04role\"V\n" +
+	"\x04role\x18\x02 \x01(\v2\x11.tidemark.v1.RoleR\x04role\x12(\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"V\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -409,6 +418,7 @@ var file_api_tidemarkpb_roles_proto_goTypes = []any{
 	(*WaitForRolesRequest)(nil),   // 4: tidemark.v1.WaitForRolesRequest
 	(*ChangeRoleRequest)(nil),     // 5: tidemark.v1.ChangeRoleRequest
 	(*Span)(nil),                  // 6: tidemark.v1.Span
+	(*Fence)(nil),                 // 7: tidemark.v1.Fence
 }
 var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	6,  // 0: tidemark.v1.Role.read_spans:type_name -> tidemark.v1.Span
@@ -420,17 +430,18 @@ var file_api_tidemarkpb_roles_proto_depIdxs = []int32{
 	1,  // 6: tidemark.v1.RoleList.roles:type_name -> tidemark.v1.Role
 	0,  // 7: tidemark.v1.ChangeRoleRequest.action:type_name -> tidemark.v1.ChangeRoleRequest.Action
 	1,  // 8: tidemark.v1.ChangeRoleRequest.role:type_name -> tidemark.v1.Role
-	3,  // 9: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
-	5,  // 10: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
-	4,  // 11: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
-	2,  // 12: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
-	2,  // 13: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
-	2,  // 14: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 9: tidemark.v1.ChangeRoleRequest.fence:type_name -> tidemark.v1.Fence
+	3,  // 10: tidemark.v1.Roles.ListRoles:input_type -> tidemark.v1.ListRolesRequest
+	5,  // 11: tidemark.v1.Roles.ChangeRole:input_type -> tidemark.v1.ChangeRoleRequest
+	4,  // 12: tidemark.v1.Roles.WaitForRoles:input_type -> tidemark.v1.WaitForRolesRequest
+	2,  // 13: tidemark.v1.Roles.ListRoles:output_type -> tidemark.v1.RoleList
+	2,  // 14: tidemark.v1.Roles.ChangeRole:output_type -> tidemark.v1.RoleList
+	2,  // 15: tidemark.v1.Roles.WaitForRoles:output_type -> tidemark.v1.RoleList
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_roles_proto_init() }

@@ -568,7 +568,9 @@ type Record struct {
 	Setting *Setting                    `protobuf:"bytes,4,opt,name=setting,proto3" json:"setting,omitempty"`
 	Cluster *ClusterRecord              `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Only the service needs it, so the change feed omits it.
-	Copysets      *CopysetList `protobuf:"bytes,6,opt,name=copysets,proto3" json:"copysets,omitempty"`
+	Copysets *CopysetList `protobuf:"bytes,6,opt,name=copysets,proto3" json:"copysets,omitempty"`
+	// The change feed omits it too.
+	Fences        *FenceLog `protobuf:"bytes,40,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +647,155 @@ func (x *Record) GetCopysets() *CopysetList {
 	return nil
 }
 
+func (x *Record) GetFences() *FenceLog {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// FenceLog lists the latest fenced changes. The repeated fields have one element for each, in the order of their tokens.
+type FenceLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []uint64               `protobuf:"fixed64,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	ObjectHashes  []uint64               `protobuf:"fixed64,2,rep,packed,name=object_hashes,json=objectHashes,proto3" json:"object_hashes,omitempty"`
+	RequestHashes []uint32               `protobuf:"fixed32,3,rep,packed,name=request_hashes,json=requestHashes,proto3" json:"request_hashes,omitempty"`
+	// The changes with tokens up to this one may have been dropped.
+	ExpiredToken  uint64 `protobuf:"fixed64,4,opt,name=expired_token,json=expiredToken,proto3" json:"expired_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceLog) Reset() {
+	*x = FenceLog{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceLog) ProtoMessage() {}
+
+func (x *FenceLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceLog.ProtoReflect.Descriptor instead.
+func (*FenceLog) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FenceLog) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *FenceLog) GetObjectHashes() []uint64 {
+	if x != nil {
+		return x.ObjectHashes
+	}
+	return nil
+}
+
+func (x *FenceLog) GetRequestHashes() []uint32 {
+	if x != nil {
+		return x.RequestHashes
+	}
+	return nil
+}
+
+func (x *FenceLog) GetExpiredToken() uint64 {
+	if x != nil {
+		return x.ExpiredToken
+	}
+	return 0
+}
+
+// Change identifies one change of one object, such as a hold or a node's state.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If unset, the change is neither checked nor recorded.
+	Fence  *tidemarkpb.Fence `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Object string            `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	// If set, a later change of this object makes the fence stale too.
+	BarrierObject string `protobuf:"bytes,3,opt,name=barrier_object,json=barrierObject,proto3" json:"barrier_object,omitempty"`
+	// The change alters nothing, and replaces the object's earlier entries in the log.
+	IsBarrier     bool `protobuf:"varint,4,opt,name=is_barrier,json=isBarrier,proto3" json:"is_barrier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Change) GetFence() *tidemarkpb.Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *Change) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *Change) GetBarrierObject() string {
+	if x != nil {
+		return x.BarrierObject
+	}
+	return ""
+}
+
+func (x *Change) GetIsBarrier() bool {
+	if x != nil {
+		return x.IsBarrier
+	}
+	return false
+}
+
 type CopysetList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Copysets      []*Copyset             `protobuf:"bytes,1,rep,name=copysets,proto3" json:"copysets,omitempty"`
@@ -654,7 +805,7 @@ type CopysetList struct {
 
 func (x *CopysetList) Reset() {
 	*x = CopysetList{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +817,7 @@ func (x *CopysetList) String() string {
 func (*CopysetList) ProtoMessage() {}
 
 func (x *CopysetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +830,7 @@ func (x *CopysetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopysetList.ProtoReflect.Descriptor instead.
 func (*CopysetList) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CopysetList) GetCopysets() []*Copyset {
@@ -698,7 +849,7 @@ type Copyset struct {
 
 func (x *Copyset) Reset() {
 	*x = Copyset{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +861,7 @@ func (x *Copyset) String() string {
 func (*Copyset) ProtoMessage() {}
 
 func (x *Copyset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +874,7 @@ func (x *Copyset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
 func (*Copyset) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copyset) GetNodeIds() []uint32 {
@@ -747,7 +898,7 @@ type CacheFile struct {
 
 func (x *CacheFile) Reset() {
 	*x = CacheFile{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +910,7 @@ func (x *CacheFile) String() string {
 func (*CacheFile) ProtoMessage() {}
 
 func (x *CacheFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +923,7 @@ func (x *CacheFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheFile.ProtoReflect.Descriptor instead.
 func (*CacheFile) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CacheFile) GetSequence() uint64 {
@@ -807,7 +958,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +970,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +983,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seed) GetRoute() *tidemarkpb.Route {
@@ -861,7 +1012,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1024,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1037,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Registration) GetClusterId() uint64 {
@@ -937,7 +1088,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1100,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1113,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeSummary) GetNodeId() uint32 {
@@ -1068,7 +1219,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1231,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1244,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -1128,7 +1279,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1291,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1304,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -1193,7 +1344,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1356,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1369,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1277,7 +1428,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1440,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1453,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1415,7 +1566,7 @@ type ErasureEvidence struct {
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1578,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1591,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -1470,7 +1621,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1633,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1646,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -1530,7 +1681,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1693,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1706,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -1592,7 +1743,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1755,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1768,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -1671,7 +1822,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1834,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1847,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -1780,7 +1931,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1943,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1956,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -1822,7 +1973,7 @@ func (x *SetSettingRequest) GetExpectedSequence() uint64 {
 	return 0
 }
 
-// ServiceRequest is a call to the directory shard's leader. Exactly one field is set.
+// ServiceRequest is a call to the directory shard's leader. Exactly one field is set, apart from change.
 type ServiceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
@@ -1842,13 +1993,17 @@ type ServiceRequest struct {
 	// The node whose record to read linearizably.
 	ReadNodeId         uint32 `protobuf:"varint,30,opt,name=read_node_id,json=readNodeId,proto3" json:"read_node_id,omitempty"`
 	GetErasureEvidence bool   `protobuf:"varint,11,opt,name=get_erasure_evidence,json=getErasureEvidence,proto3" json:"get_erasure_evidence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only confirm the records with a write.
+	ReadSequence bool `protobuf:"varint,40,opt,name=read_sequence,json=readSequence,proto3" json:"read_sequence,omitempty"`
+	// Fences the other field. With read_setting it is only checked, and alone it is only recorded.
+	Change        *Change `protobuf:"bytes,41,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2015,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2028,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -1967,6 +2122,20 @@ func (x *ServiceRequest) GetGetErasureEvidence() bool {
 	return false
 }
 
+func (x *ServiceRequest) GetReadSequence() bool {
+	if x != nil {
+		return x.ReadSequence
+	}
+	return false
+}
+
+func (x *ServiceRequest) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
 type ServiceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1985,13 +2154,18 @@ type ServiceResponse struct {
 	// With node: the sequence of the last record of the change feed when node was read.
 	RecordSequence  uint64           `protobuf:"fixed64,31,opt,name=record_sequence,json=recordSequence,proto3" json:"record_sequence,omitempty"`
 	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That of the write that confirmed the response. It is above those of all earlier responses.
+	Sequence uint64 `protobuf:"fixed64,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// An earlier attempt has recorded the change, and whether a later change of its object has followed.
+	IsRepeated    bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsSuperseded  bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2177,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2190,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2103,6 +2277,27 @@ func (x *ServiceResponse) GetErasureEvidence() *ErasureEvidence {
 	return nil
 }
 
+func (x *ServiceResponse) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *ServiceResponse) GetIsRepeated() bool {
+	if x != nil {
+		return x.IsRepeated
+	}
+	return false
+}
+
+func (x *ServiceResponse) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
 // ShardOrder tells a shard's leader to do one of three things.
 type ShardOrder struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2114,14 +2309,16 @@ type ShardOrder struct {
 	// Split at these keys.
 	SplitKeys [][]byte `protobuf:"bytes,5,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// Transfer the leadership.
-	LeaderNodeId  uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LeaderNodeId uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// That of an operator's transfer.
+	Fence         *tidemarkpb.Fence `protobuf:"bytes,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2330,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2343,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2191,6 +2388,13 @@ func (x *ShardOrder) GetLeaderNodeId() uint32 {
 	return 0
 }
 
+func (x *ShardOrder) GetFence() *tidemarkpb.Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 // LeadershipOffer asks a peer to lead shards. It accepts those that make the two loads more even.
 type LeadershipOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2202,7 +2406,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2418,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2431,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2257,7 +2461,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2473,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2486,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2324,7 +2528,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2540,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2553,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -2422,14 +2626,26 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eerased_through\x18\x04 \x01(\x06R\rerasedThrough\x12A\n" +
 	"\n" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
-	"watermarks\"\xc9\x02\n" +
+	"watermarks\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x128\n" +
 	"\asetting\x18\x04 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12>\n" +
 	"\acluster\x18\x05 \x01(\v2$.tidemark.directory.v1.ClusterRecordR\acluster\x12>\n" +
-	"\bcopysets\x18\x06 \x01(\v2\".tidemark.directory.v1.CopysetListR\bcopysets\"I\n" +
+	"\bcopysets\x18\x06 \x01(\v2\".tidemark.directory.v1.CopysetListR\bcopysets\x127\n" +
+	"\x06fences\x18( \x01(\v2\x1f.tidemark.directory.v1.FenceLogR\x06fences\"\x93\x01\n" +
+	"\bFenceLog\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\x12#\n" +
+	"\robject_hashes\x18\x02 \x03(\x06R\fobjectHashes\x12%\n" +
+	"\x0erequest_hashes\x18\x03 \x03(\aR\rrequestHashes\x12#\n" +
+	"\rexpired_token\x18\x04 \x01(\x06R\fexpiredToken\"\x90\x01\n" +
+	"\x06Change\x12(\n" +
+	"\x05fence\x18\x01 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x16\n" +
+	"\x06object\x18\x02 \x01(\tR\x06object\x12%\n" +
+	"\x0ebarrier_object\x18\x03 \x01(\tR\rbarrierObject\x12\x1d\n" +
+	"\n" +
+	"is_barrier\x18\x04 \x01(\bR\tisBarrier\"I\n" +
 	"\vCopysetList\x12:\n" +
 	"\bcopysets\x18\x01 \x03(\v2\x1e.tidemark.directory.v1.CopysetR\bcopysets\"$\n" +
 	"\aCopyset\x12\x19\n" +
@@ -2534,7 +2750,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
-	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\xb4\x05\n" +
+	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x90\x06\n" +
 	"\x0eServiceRequest\x125\n" +
 	"\x06report\x18\x01 \x01(\v2\x1d.tidemark.directory.v1.ReportR\x06report\x12=\n" +
 	"\bregister\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\bregister\x120\n" +
@@ -2552,7 +2768,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\fread_setting\x18\x14 \x01(\tR\vreadSetting\x12 \n" +
 	"\fread_node_id\x18\x1e \x01(\rR\n" +
 	"readNodeId\x120\n" +
-	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\"\x89\x05\n" +
+	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12#\n" +
+	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
+	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\xeb\x05\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2565,7 +2783,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\asetting\x18\x14 \x01(\v2\x1d.tidemark.directory.v1.RecordR\asetting\x125\n" +
 	"\x04node\x18\x1e \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x12'\n" +
 	"\x0frecord_sequence\x18\x1f \x01(\x06R\x0erecordSequence\x12Q\n" +
-	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\"\xcd\x01\n" +
+	"\x10erasure_evidence\x18\t \x01(\v2&.tidemark.directory.v1.ErasureEvidenceR\x0ferasureEvidence\x12\x1a\n" +
+	"\bsequence\x18( \x01(\x06R\bsequence\x12\x1f\n" +
+	"\vis_repeated\x18) \x01(\bR\n" +
+	"isRepeated\x12#\n" +
+	"\ris_superseded\x18* \x01(\bR\fisSuperseded\"\xf7\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -2577,7 +2799,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"replacesId\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x05 \x03(\fR\tsplitKeys\x12$\n" +
-	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\"\x85\x01\n" +
+	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12(\n" +
+	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
 	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdb\x01\n" +
@@ -2604,7 +2827,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -2615,101 +2838,108 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Setting)(nil),                        // 6: tidemark.directory.v1.Setting
 	(*ClusterRecord)(nil),                  // 7: tidemark.directory.v1.ClusterRecord
 	(*Record)(nil),                         // 8: tidemark.directory.v1.Record
-	(*CopysetList)(nil),                    // 9: tidemark.directory.v1.CopysetList
-	(*Copyset)(nil),                        // 10: tidemark.directory.v1.Copyset
-	(*CacheFile)(nil),                      // 11: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                           // 12: tidemark.directory.v1.Seed
-	(*Registration)(nil),                   // 13: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                    // 14: tidemark.directory.v1.NodeSummary
-	(*ShardUsage)(nil),                     // 15: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 16: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 17: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 18: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 19: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 20: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 21: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 22: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 23: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 24: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 25: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 26: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 27: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 28: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 29: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 30: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 31: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 32: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 33: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Route)(nil),               // 34: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 35: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 36: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 37: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 38: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 39: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 40: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 41: tidemark.v1.DrainNodeRequest
+	(*FenceLog)(nil),                       // 9: tidemark.directory.v1.FenceLog
+	(*Change)(nil),                         // 10: tidemark.directory.v1.Change
+	(*CopysetList)(nil),                    // 11: tidemark.directory.v1.CopysetList
+	(*Copyset)(nil),                        // 12: tidemark.directory.v1.Copyset
+	(*CacheFile)(nil),                      // 13: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 14: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 15: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 16: tidemark.directory.v1.NodeSummary
+	(*ShardUsage)(nil),                     // 17: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 18: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 19: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 20: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 21: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 22: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 23: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 24: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 25: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 26: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 27: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 28: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 29: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 30: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 31: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 32: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 33: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 34: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 35: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 36: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 37: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 38: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 39: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 40: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 41: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 42: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 43: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 44: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	31, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	33, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	4,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	3,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	5,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	32, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	34, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	4,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	2,  // 7: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	33, // 8: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	35, // 8: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	6,  // 9: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	7,  // 10: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	9,  // 11: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
-	10, // 12: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
-	8,  // 13: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	34, // 14: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	35, // 15: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	12, // 16: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	4,  // 17: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	14, // 18: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	33, // 19: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	16, // 20: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	15, // 21: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	17, // 22: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	4,  // 23: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	3,  // 24: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	4,  // 25: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	20, // 26: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	4,  // 27: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	4,  // 28: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	16, // 29: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	22, // 30: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	21, // 31: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	6,  // 32: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	18, // 33: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 34: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	24, // 35: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	36, // 36: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	37, // 37: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	38, // 38: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	39, // 39: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	12, // 40: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	23, // 41: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	40, // 42: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	14, // 43: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	15, // 44: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	8,  // 45: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 46: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	19, // 47: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	21, // 48: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	15, // 49: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	27, // 50: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	28, // 51: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	41, // 52: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	39, // 53: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	14, // 54: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	11, // 11: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
+	9,  // 12: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
+	36, // 13: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	12, // 14: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
+	8,  // 15: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	37, // 16: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	38, // 17: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	14, // 18: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	4,  // 19: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	16, // 20: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	35, // 21: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	18, // 22: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	17, // 23: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	19, // 24: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	4,  // 25: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	3,  // 26: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	4,  // 27: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	22, // 28: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 29: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 30: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	18, // 31: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	24, // 32: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	23, // 33: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	6,  // 34: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	20, // 35: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 36: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	26, // 37: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	39, // 38: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	40, // 39: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	41, // 40: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	10, // 41: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	42, // 42: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	14, // 43: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	25, // 44: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	43, // 45: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	16, // 46: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	17, // 47: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	8,  // 48: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 49: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	21, // 50: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	36, // 51: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	23, // 52: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	17, // 53: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	29, // 54: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	30, // 55: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	44, // 56: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	42, // 57: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	16, // 58: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -2723,7 +2953,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_PERMISSION_DENIED: _ClassVar[ErrorCode]
     ERROR_CODE_CUTOFF_TIMEOUT: _ClassVar[ErrorCode]
     ERROR_CODE_SEALED: _ClassVar[ErrorCode]
+    ERROR_CODE_STALE_FENCE: _ClassVar[ErrorCode]
 
 class ReplicaRole(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -47,6 +48,7 @@ ERROR_CODE_DISK_FULL: ErrorCode
 ERROR_CODE_PERMISSION_DENIED: ErrorCode
 ERROR_CODE_CUTOFF_TIMEOUT: ErrorCode
 ERROR_CODE_SEALED: ErrorCode
+ERROR_CODE_STALE_FENCE: ErrorCode
 REPLICA_ROLE_VOTER: ReplicaRole
 REPLICA_ROLE_LEARNER: ReplicaRole
 REPLICA_ROLE_INCOMING: ReplicaRole
@@ -75,6 +77,16 @@ class RequestId(_message.Message):
     timestamp: int
     unbound_client_id: int
     def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ..., unbound_client_id: _Optional[int] = ...) -> None: ...
+
+class Fence(_message.Message):
+    __slots__ = ("token", "request_hash", "roles_sequence")
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_HASH_FIELD_NUMBER: _ClassVar[int]
+    ROLES_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    token: int
+    request_hash: int
+    roles_sequence: int
+    def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ...) -> None: ...
 
 class Mutation(_message.Message):
     __slots__ = ("key", "value", "delete")
@@ -127,7 +139,7 @@ class WriteRequest(_message.Message):
     def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
-    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal")
+    __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence")
     NAME_FIELD_NUMBER: _ClassVar[int]
     ALLOW_LARGE_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -135,6 +147,7 @@ class PurgeOptions(_message.Message):
     REQUIRES_CLAIM_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_ARGUMENT_FIELD_NUMBER: _ClassVar[int]
     SEAL_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     name: str
     allow_large: bool
     principal: str
@@ -142,7 +155,8 @@ class PurgeOptions(_message.Message):
     requires_claim: bool
     cutoff_argument: str
     seal: bool
-    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ...) -> None: ...
+    fence: Fence
+    def __init__(self, name: _Optional[str] = ..., allow_large: bool = ..., principal: _Optional[str] = ..., cutoff_timeout_nanoseconds: _Optional[int] = ..., requires_claim: bool = ..., cutoff_argument: _Optional[str] = ..., seal: bool = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
 
 class WriteResponse(_message.Message):
     __slots__ = ("commit_timestamp", "cutoff", "purge_id", "already_run")

@@ -138,16 +138,18 @@ class Hold(_message.Message):
     def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., expiration_timestamp: _Optional[int] = ..., principal: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
 
 class CreateHoldRequest(_message.Message):
-    __slots__ = ("name", "span", "timestamp", "duration_seconds")
+    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DURATION_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     name: str
     span: _kv_pb2.Span
     timestamp: int
     duration_seconds: int
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ...) -> None: ...
+    fence: _kv_pb2.Fence
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
 
 class ListHoldsRequest(_message.Message):
     __slots__ = ()
@@ -160,10 +162,12 @@ class ListHoldsResponse(_message.Message):
     def __init__(self, holds: _Optional[_Iterable[_Union[Hold, _Mapping]]] = ...) -> None: ...
 
 class ReleaseHoldRequest(_message.Message):
-    __slots__ = ("name",)
+    __slots__ = ("name", "fence")
     NAME_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     name: str
-    def __init__(self, name: _Optional[str] = ...) -> None: ...
+    fence: _kv_pb2.Fence
+    def __init__(self, name: _Optional[str] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
 
 class ScanVersionsRequest(_message.Message):
     __slots__ = ("span", "start_timestamp", "read_timestamp", "older_than")
@@ -199,13 +203,21 @@ class ScanVersionsResponse(_message.Message):
     next_request: ScanVersionsRequest
     def __init__(self, versions: _Optional[_Iterable[_Union[Version, _Mapping]]] = ..., next_request: _Optional[_Union[ScanVersionsRequest, _Mapping]] = ...) -> None: ...
 
+class GetFenceRequest(_message.Message):
+    __slots__ = ("seal_spans",)
+    SEAL_SPANS_FIELD_NUMBER: _ClassVar[int]
+    seal_spans: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Span]
+    def __init__(self, seal_spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ...) -> None: ...
+
 class SealRequest(_message.Message):
-    __slots__ = ("span", "id")
+    __slots__ = ("span", "id", "fence")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     span: _kv_pb2.Span
     id: _kv_pb2.RequestId
-    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ...) -> None: ...
+    fence: _kv_pb2.Fence
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
 
 class SealResponse(_message.Message):
     __slots__ = ("timestamp",)
@@ -260,17 +272,19 @@ class GetPurgeSettingsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ChangePurgeSettingsRequest(_message.Message):
-    __slots__ = ("max_bytes", "max_shard_count", "receipt_retention_seconds", "hold_id", "hold_timestamp", "hold_seconds")
+    __slots__ = ("max_bytes", "max_shard_count", "receipt_retention_seconds", "hold_id", "hold_timestamp", "hold_seconds", "fence")
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     MAX_SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_RETENTION_SECONDS_FIELD_NUMBER: _ClassVar[int]
     HOLD_ID_FIELD_NUMBER: _ClassVar[int]
     HOLD_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     HOLD_SECONDS_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
     max_bytes: int
     max_shard_count: int
     receipt_retention_seconds: int
     hold_id: str
     hold_timestamp: int
     hold_seconds: int
-    def __init__(self, max_bytes: _Optional[int] = ..., max_shard_count: _Optional[int] = ..., receipt_retention_seconds: _Optional[int] = ..., hold_id: _Optional[str] = ..., hold_timestamp: _Optional[int] = ..., hold_seconds: _Optional[int] = ...) -> None: ...
+    fence: _kv_pb2.Fence
+    def __init__(self, max_bytes: _Optional[int] = ..., max_shard_count: _Optional[int] = ..., receipt_retention_seconds: _Optional[int] = ..., hold_id: _Optional[str] = ..., hold_timestamp: _Optional[int] = ..., hold_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
