@@ -51,8 +51,11 @@ func (batch *Batch) SetRetention(retention time.Duration) {
 }
 
 // RequireTimestamp applies the batch only if the visible version of key has the given timestamp.
-// A batch has at most one precondition.
+// Write refuses a zero timestamp. A batch has at most one precondition.
 func (batch *Batch) RequireTimestamp(key []byte, timestamp Timestamp) {
+	if timestamp == 0 {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the required timestamp is 0; use RequireAbsent for a key without a row")
+	}
 	batch.setPrecondition(&pb.Precondition{Key: key, IfTimestamp: uint64(timestamp)})
 }
 

@@ -172,6 +172,9 @@ func (call *call) handleResponse(response *pb.Response) {
 	}
 	if failure := call.retry.ReadResponse(response); failure != nil {
 		call.client.updateRoutes(failure.Routes)
+		if failure.Code == pb.ErrorCode_ERROR_CODE_WRONG_SHARD && len(failure.Routes) == 0 {
+			call.client.monitor.needsRoutes.Store(true)
+		}
 		call.handleFailure(&pb.Error{Code: failure.Code, Message: strings.Clone(failure.Message), Timestamp: failure.Timestamp})
 		return
 	}
@@ -210,11 +213,8 @@ func (call *call) handleFailure(failure *pb.Error) {
 
 // getEndCause returns why the call may not continue, or nil.
 func (call *call) getEndCause(now time.Duration) error {
-	if err := call.ctx.Err(); err != nil {
-		return err
-	}
-	if call.client.lifetime.Err() != nil {
-		return ErrClosed
+	if cause := call.client.getEndCause(call.ctx); cause != nil {
+		return cause
 	}
 	if now-call.startTime >= call.client.options.Timeout {
 		if _, hasDeadline := call.ctx.Deadline(); !hasDeadline {

@@ -25,6 +25,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/security"
 )
 
 // The defaults of Options.
@@ -41,7 +42,7 @@ type Options struct {
 	Endpoints []string
 	// ClusterID, unless zero, is the only cluster that the client accepts. "tidemark status" prints it.
 	ClusterID uint64
-	// TLS enables TLS if it is not nil.
+	// TLS enables TLS if it is not nil. The server must also have the common name of a node.
 	TLS *tls.Config
 	// Timeout limits a call, with its retries, if the call's context has no deadline.
 	Timeout time.Duration
@@ -64,9 +65,6 @@ type Client struct {
 	id      uint64
 	// origin is the zero of every time.Duration that is a point in time.
 	origin time.Time
-	// dialDuration is how long Dial took, and firstConnectTime when the first stream opened, or zero.
-	dialDuration     time.Duration
-	firstConnectTime atomic.Int64
 	// lifetime ends with Close.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -111,6 +109,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.MaxPendingCalls = cmp.Or(options.MaxPendingCalls, DefaultMaxPendingCalls)
 	options.MaxPendingBytes = cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes)
+	options.TLS = security.RequireNodeName(options.TLS)
 	client := &Client{
 		options:     options,
 		id:          max(rand.Uint64(), 1),
@@ -125,7 +124,6 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		client.cancel()
 		return nil, err
 	}
-	client.dialDuration = client.getTime()
 	client.goroutines.Go(client.monitor.run)
 	return client, nil
 }
@@ -157,6 +155,17 @@ func (client *Client) limitContext(ctx context.Context) (context.Context, contex
 		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, client.options.Timeout)
+}
+
+// getEndCause returns why a call with ctx may not continue, or nil.
+func (client *Client) getEndCause(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if client.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return nil
 }
 
 // GetClusterID returns the ID of the client's cluster.

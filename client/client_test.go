@@ -233,7 +233,7 @@ func TestMistakesAreRefusedBeforeSending(t *testing.T) {
 		"end is empty":               func(batch *Batch) { batch.DeleteRange(NewSpan([]byte("a"), nil)) },
 		"cutoff is 0":                func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(0) },
 		"cutoff is 1, below":         func(batch *Batch) { batch.DeleteRange(span); batch.SetCutoff(NewTimestamp(time.Time{})) },
-		"expected exactly one":       func(batch *Batch) { batch.Delete(span.Start); batch.RequireTimestamp(span.Start, 0) },
+		"required timestamp is 0":    func(batch *Batch) { batch.Delete(span.Start); batch.RequireTimestamp(span.Start, 0) },
 		"batch has 2 preconditions,": func(batch *Batch) { batch.RequireAbsent(span.Start); batch.RequireAbsent(span.End) },
 	} {
 		var batch Batch

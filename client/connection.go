@@ -61,9 +61,11 @@ type connection struct {
 	isBypassed      atomic.Bool
 	bypassedSegment atomic.Pointer[routing.Segment]
 
-	// mutex guards the fields below.
+	// isStarted is set, under mutex, when the first session begins.
+	isStarted atomic.Bool
+
+	// mutex guards the fields below. Its holder may take routeMutex, so a holder of routeMutex must not take it.
 	mutex     sync.Mutex
-	isStarted bool
 	downCause error
 	// endSession is that of the current session, or nil.
 	endSession context.CancelCauseFunc
@@ -81,7 +83,7 @@ func newConnection(client *Client, node identity.NodeID, address string) *connec
 
 // newChannel returns a gRPC channel that has not connected yet.
 func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
-	return recipient.NewChannel(address, client.options.TLS, append([]grpc.DialOption{
+	options := []grpc.DialOption{
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
 		grpc.WithReadBufferSize(socketBufferBytes),
@@ -89,18 +91,22 @@ func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
 		grpc.WithDisableRetry(),
 		experimental.WithBufferPool(bufferpool.Shared),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	}, client.options.DialOptions...)...)
+	}
+	if !client.usesGRPCStream() { // The direct connections ignore HTTPS_PROXY, and every call must take the same path.
+		options = append(options, grpc.WithNoProxy())
+	}
+	return recipient.NewChannel(address, client.options.TLS, append(options, client.options.DialOptions...)...)
+}
+
+func (client *Client) usesGRPCStream() bool {
+	return client.options.UsesGRPCStream || len(client.options.DialOptions) > 0
 }
 
 // isUp reports whether the node is known, and its last session did not fail.
 func (connection *connection) isUp() bool { return connection != nil && !connection.isDown.Load() }
 
 // isUnused reports whether the first session has yet to begin.
-func (connection *connection) isUnused() bool {
-	connection.mutex.Lock()
-	defer connection.mutex.Unlock()
-	return !connection.isStarted
-}
+func (connection *connection) isUnused() bool { return !connection.isStarted.Load() }
 
 // getRecipient returns the node that every stream and call of the connection must reach.
 func (connection *connection) getRecipient() recipient.Identity {
@@ -129,8 +135,8 @@ func (connection *connection) start() error {
 	if connection.lifetime.Err() != nil {
 		return errNodeRemoved
 	}
-	if !connection.isStarted {
-		connection.isStarted = true
+	if !connection.isStarted.Load() {
+		connection.isStarted.Store(true)
 		connection.client.goroutines.Go(connection.run)
 	}
 	return connection.downCause
@@ -286,7 +292,6 @@ func (connection *connection) runSession() error {
 	if err == nil {
 		connection.setDownCause(nil)
 		connection.hasConnected.Store(true)
-		connection.client.firstConnectTime.CompareAndSwap(0, int64(connection.client.getTime()))
 		sender.Go(func() { connection.sendBatches(ctx, stream) })
 		err = connection.receiveBatches(stream)
 	}

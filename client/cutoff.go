@@ -122,24 +122,15 @@ func (client *Client) selectCutoffNodes(key []byte) (selected []*connection) {
 	return selected
 }
 
-// getRemainingTime does not count the handshake of the client's first stream, for at most twice the
-// time that Dial took.
+// getRemainingTime counts from the start of the call, handshakes included.
 func (cutoff *cutoffRequest) getRemainingTime() time.Duration {
-	client := cutoff.client
-	connectTime := cutoff.startTime + 2*client.dialDuration
-	if first := time.Duration(client.firstConnectTime.Load()); first != 0 {
-		connectTime = min(connectTime, first)
-	}
-	return max(cutoff.startTime, connectTime) + client.options.CutoffTimeout - client.getTime()
+	return cutoff.startTime + cutoff.client.options.CutoffTimeout - cutoff.client.getTime()
 }
 
 func (cutoff *cutoffRequest) waitForTimeout(ctx context.Context) {
-	for remaining := cutoff.getRemainingTime(); remaining > 0; remaining = cutoff.getRemainingTime() {
-		if cutoff.client.waitForDelay(ctx, min(remaining, cutoff.client.options.CutoffTimeout)) != nil {
-			return
-		}
+	if cutoff.client.waitForDelay(ctx, cutoff.getRemainingTime()) == nil {
+		cutoff.finish(nil, cutoff.newTimeoutError("no node got the answers of a majority of each shard's voters"))
 	}
-	cutoff.finish(nil, cutoff.newTimeoutError("no node got the answers of a majority of each shard's voters"))
 }
 
 func (cutoff *cutoffRequest) newTimeoutError(reason string) error {

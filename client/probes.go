@@ -41,7 +41,7 @@ func (client *Client) getConnectionsAt(now time.Duration) routing.Connections {
 
 // sendProbes reports the stalls of one sweep.
 func (monitor *monitor) sendProbes(now time.Duration) {
-	client, needsAddresses := monitor.client, false
+	client, needsAddresses := monitor.client, monitor.needsRoutes.Swap(false)
 	var probes []*routing.Probe
 	client.routeMutex.RLock()
 	for stall, span := range monitor.stalls {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -56,7 +58,7 @@ func (client *Client) GetRoutes(ctx context.Context) (*pb.GetRoutesResponse, err
 	if slices.ContainsFunc(failures, isDenied) {
 		failure.Code = pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
 	}
-	failure.cause = ctx.Err()
+	failure.cause = client.getEndCause(ctx)
 	return nil, failure
 }
 
@@ -81,12 +83,9 @@ func (client *Client) listRouteAddresses() []string {
 }
 
 func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetRoutesResponse, error) {
-	channel, err := client.newChannel(address)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", address, err)
-	}
-	defer channel.Close()
-	response, err := pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
+	response, err := callAddress(ctx, client, address, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
+		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
+	})
 	if err == nil {
 		err = client.installRoutes(response, address, true)
 	}

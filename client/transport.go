@@ -26,7 +26,7 @@ type streamTransport interface {
 // openTransport returns a stream whose requests only the connection's own node serves.
 func (connection *connection) openTransport(ctx context.Context) (streamTransport, error) {
 	client, address, expected := connection.client, connection.address, connection.getRecipient()
-	if client.options.UsesGRPCStream || len(client.options.DialOptions) > 0 {
+	if client.usesGRPCStream() {
 		channel, err := client.newChannel(address)
 		if err != nil {
 			return nil, err

@@ -37,10 +37,10 @@ type Span struct {
 // NewSpan returns the span [start, end).
 func NewSpan(start, end []byte) Span { return Span{Start: start, End: end} }
 
-// NewPrefixSpan returns the span of the keys that begin with prefix. Calls refuse the span of an
-// empty prefix.
+// NewPrefixSpan returns the span of the keys that begin with prefix, which it copies. Calls refuse
+// the span of an empty prefix.
 func NewPrefixSpan(prefix []byte) Span {
-	span := keyspan.FromPrefix(prefix)
+	span := keyspan.FromPrefix(bytes.Clone(prefix))
 	return Span{Start: span.Start, End: span.End, UnboundedEnd: len(prefix) > 0 && span.IsUnbounded()}
 }
 

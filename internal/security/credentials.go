@@ -63,9 +63,32 @@ func (set *credentialSet) verifyChain(chain []*x509.Certificate, usages ...x509.
 	return nil
 }
 
-func (set *credentialSet) verifyNode(chain []*x509.Certificate) error {
+func verifyNodeName(chain []*x509.Certificate) error {
 	if len(chain) > 0 && chain[0].Subject.CommonName != NodeUser {
 		return fmt.Errorf("certificate has the common name %q, expected %q", chain[0].Subject.CommonName, NodeUser)
+	}
+	return nil
+}
+
+// RequireNodeName returns a copy of a client's config that also refuses a server without the common name NodeUser.
+// It returns nil if config is nil.
+func RequireNodeName(config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	strict, verify := config.Clone(), config.VerifyConnection
+	strict.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verifyNodeName(state.PeerCertificates); err != nil || verify == nil {
+			return err
+		}
+		return verify(state)
+	}
+	return strict
+}
+
+func (set *credentialSet) verifyNode(chain []*x509.Certificate) error {
+	if err := verifyNodeName(chain); err != nil {
+		return err
 	}
 	return set.verifyChain(chain, x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth)
 }
