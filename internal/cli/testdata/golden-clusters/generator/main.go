@@ -100,7 +100,7 @@ func main() {
 	generator.recordCommand([]string{"rows"}, "", "scan", "--prefix", "row/")
 	generator.recordCommand([]string{"seals"}, "", "seal", "list")
 	generator.killDuringSplit(nodes, "row/800")
-	generator.expected.ShardStarts = []string{"", "row/100", "row/160", "row/300", "row/600", "row/800", "s"}
+	generator.expected.ShardStarts = append(generator.expected.ShardStarts, "", "row/100", "row/160", "row/300", "row/600", "row/800", "s")
 	checkError(generator.cluster.RemoveWitnesses())
 	generator.writeArchive(nodes, filepath.Join(directory, "archive"), archivePath)
 }
@@ -186,6 +186,8 @@ func (generator *generator) writeEveryKind(round int) {
 	generator.runCommand("", "seal", "remove", "--prefix", sealedPrefix+"open/")
 	generator.runCommand("", "hold", "create", "--prefix", sealedPrefix, "--name", "legal-hold-"+suffix)
 	generator.expected.LegalHolds = append(generator.expected.LegalHolds, "legal-hold-"+suffix)
+	// A hold splits shards at its bounds.
+	generator.expected.ShardStarts = append(generator.expected.ShardStarts, sealedPrefix, strings.TrimSuffix(sealedPrefix, "/")+"0")
 
 	newPut := func(index int) *pb.Mutation {
 		return &pb.Mutation{Key: []byte(formatKey(index + round)), Value: []byte("retried")}
