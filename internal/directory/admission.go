@@ -20,8 +20,9 @@ import (
 // cache file may be old, and a deposed service may still answer reports.
 type admissionState struct {
 	confirmed *directorypb.NodeRecord
-	isReading bool
-	isRemoved atomic.Bool
+	// hasCurrentCatalog is set once the cache file has every record from before the process started.
+	hasCurrentCatalog, isReading bool
+	isRemoved                    atomic.Bool
 }
 
 // IsNodeRemoved reports whether this node knows that it was removed from the cluster. It may run on any goroutine.
@@ -39,11 +40,36 @@ func (directory *Directory) ConfirmNodeRecord(done func(*pb.Error)) {
 		done(nil)
 		return
 	}
+	directory.readOwnRecord(func(response *directorypb.ServiceResponse) { done(response.Error) })
+}
+
+func (directory *Directory) readOwnRecord(done func(*directorypb.ServiceResponse)) {
 	request := &directorypb.ServiceRequest{ReadNodeId: uint32(directory.options.NodeID)}
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
 		directory.admission.confirmed = cmp.Or(response.Node, directory.admission.confirmed)
 		directory.observeOwnRecord(response.Node)
-		done(response.Error)
+		done(response)
+	})
+}
+
+// confirmCatalog makes one attempt to set hasCurrentCatalog. The catalog then proves the removals that the disk may have
+// forgotten. It is saved first, because a replica of the directory shard is admitted by the cache alone.
+func (directory *Directory) confirmCatalog() {
+	admission := &directory.admission
+	admission.isReading = true
+	finish := func(isCurrent bool) { admission.isReading, admission.hasCurrentCatalog = false, isCurrent }
+	directory.readOwnRecord(func(response *directorypb.ServiceResponse) {
+		if response.Error != nil {
+			finish(false)
+			return
+		}
+		directory.Sync(func(*pb.Error) {
+			if directory.sequence < response.RecordSequence {
+				finish(false)
+				return
+			}
+			directory.cacheFile.save(func(err error) { finish(err == nil) })
+		})
 	})
 }
 
@@ -57,11 +83,10 @@ func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.Re
 		return nil
 	case isLearner && !IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)
-	case admission.confirmed != nil:
+	case admission.hasCurrentCatalog:
 		return nil
 	case !admission.isReading:
-		admission.isReading = true
-		directory.ConfirmNodeRecord(func(*pb.Error) { admission.isReading = false })
+		directory.confirmCatalog()
 	}
 	return errors.New("the node first confirms its state with the directory")
 }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,8 @@ type cacheFile struct {
 	timer     env.Timer
 	deadline  time.Duration
 	isWriting bool
+	// waiters get the result of the next write.
+	waiters []func(error)
 }
 
 func locateCacheFile(fileSystem env.FS, dataDirectory string) statefile.File {
@@ -55,7 +58,7 @@ func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, see
 		}), nil
 }
 
-// read returns nil if the file does not exist.
+// read returns nil if the file does not exist. That of another cluster counts as damaged: its descriptors would remove replicas.
 func (file *cacheFile) read() (*directorypb.CacheFile, error) {
 	contents := &directorypb.CacheFile{}
 	if err := locateCacheFile(file.directory.options.FS, file.directory.options.DataDirectory).ReadMessage(contents); errors.Is(err, fs.ErrNotExist) {
@@ -63,12 +66,22 @@ func (file *cacheFile) read() (*directorypb.CacheFile, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if expected := uint64(file.directory.options.ClusterID); contents.ClusterId != 0 && contents.ClusterId != expected {
+		return nil, fmt.Errorf("%w %s: it belongs to cluster %d, expected %d", statefile.ErrDamaged, cacheFileName, contents.ClusterId, expected)
+	}
 	return contents, nil
 }
 
 // write may run on any goroutine. The contents are durable when it returns.
 func (file *cacheFile) write(contents *directorypb.CacheFile) error {
+	contents.ClusterId = uint64(file.directory.options.ClusterID)
 	return locateCacheFile(file.directory.options.FS, file.directory.options.DataDirectory).WriteMessage(contents)
+}
+
+// save calls done once the present catalog is durable, or its write has failed.
+func (file *cacheFile) save(done func(error)) {
+	file.waiters = append(file.waiters, done)
+	file.scheduleWrite(0)
 }
 
 // scheduleWrite saves the catalog within delay, or once the write in progress has ended.
@@ -93,6 +106,8 @@ func (file *cacheFile) startWrite() {
 	directory := file.directory
 	contents := &directorypb.CacheFile{Sequence: directory.sequence, Records: slices.Collect(directory.catalog.records.listFrom(0))}
 	file.isWriting, file.clusterVersion = true, directory.GetClusterVersion()
+	waiters := file.waiters
+	file.waiters = nil
 	directory.options.Executor.Submit(env.TaskFlush, func() {
 		err := file.write(contents)
 		directory.options.Loop.Post(func() {
@@ -100,6 +115,9 @@ func (file *cacheFile) startWrite() {
 			if err != nil {
 				directory.options.Logger.Warn("cannot save the directory cache", "error", err)
 				file.scheduleWrite(cacheWriteRetryDelay)
+			}
+			for _, done := range waiters {
+				done(err)
 			}
 		})
 	})

@@ -140,6 +140,7 @@ func Open(options Options) (*Directory, error) {
 	seedMethod.Handle(options.Endpoint, directory.handleSeed)
 	agentMethod.Handle(options.Endpoint, directory.handleAgentRequest)
 	options.Store.SetReplicaAdmission(directory.checkNewReplica)
+	options.Store.SetDescriptorLookup(func(shardID identity.ShardID) *pb.ShardDescriptor { return directory.catalog.getShard(shardID) })
 	options.Store.SetNodeLister(directory.listExpectedNodes)
 	options.Store.Subscribe(store.Observer{
 		OnRoute:          directory.observeLocalRoute,
@@ -244,7 +245,11 @@ func (directory *Directory) applyRecord(record *directorypb.Record) {
 	switch {
 	case record.Shard != nil:
 		directory.options.Store.ObserveDescriptor(record.Shard)
-		directory.cacheFile.scheduleWrite(getRouteWriteDelay(len(directory.catalog.shardIDs)))
+		delay := getRouteWriteDelay(len(directory.catalog.shardIDs))
+		if record.Shard.GetShardID() == identity.DirectoryShardID { // After a restart, only the cache may prove a replica of it removed.
+			delay = 0
+		}
+		directory.cacheFile.scheduleWrite(delay)
 	case record.Setting != nil:
 		for _, watcher := range directory.watchers[record.Setting.Name] {
 			watcher(record.Setting.Value)
@@ -292,7 +297,9 @@ func (directory *Directory) listExpectedNodes() []identity.NodeID {
 // applyClusterState acts on the cluster version and on this node's own record.
 func (directory *Directory) applyClusterState() {
 	if err := directory.checkMembership(); err != nil {
-		directory.options.OnFailure(err)
+		directory.observeOwnRecord(directory.GetNode(directory.options.NodeID))
+		// The saved record stops the next process in Open, even if the directory is unreachable.
+		directory.cacheFile.save(func(error) { directory.options.OnFailure(err) })
 		return
 	}
 	directory.logNodeState()

@@ -197,6 +197,8 @@ func TestErasureWaitsForEveryDisk(t *testing.T) {
 	cluster.restartNodes(cluster.nodes[2])
 	cluster.waitUntil("the node stops itself", 10*time.Second, func() bool { return cluster.nodes[2].failure != nil })
 	require.ErrorContains(t, cluster.nodes[2].failure, "declared destroyed")
+	cluster.killNodes(cluster.nodes...)
+	require.ErrorContains(t, cluster.startNode(cluster.nodes[2]), "declared destroyed", "the node remembers its state without the directory")
 }
 
 func TestJoinedNodeFindsTheDirectoryPastSilentReplicas(t *testing.T) {

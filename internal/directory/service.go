@@ -229,7 +229,9 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		submit(func(transaction *transaction) *pb.Error { return transaction.setSetting(request.SetSetting) })
 	case request.ReadNodeId != 0:
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
-			return &directorypb.ServiceResponse{Node: transaction.getNode(identity.NodeID(request.ReadNodeId))}
+			return &directorypb.ServiceResponse{
+				Node: transaction.getNode(identity.NodeID(request.ReadNodeId)), RecordSequence: service.encodedRecords.getLastSequence(),
+			}
 		}})
 	case request.ReadSetting != "":
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {

@@ -108,10 +108,20 @@ func (store *Store) removeShard(local *localShard) {
 // ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && local.replicaID.GetSequence() < descriptor.NextReplicaSequence &&
-		descriptor.FindReplica(store.options.NodeID).GetReplicaID() != local.replicaID {
+	if local != nil && provesRemoval(descriptor, local.replicaID) {
 		store.removeShard(local)
 	}
+}
+
+// provesRemoval reports whether descriptor, which may be nil, is from after the replica left its shard.
+func provesRemoval(descriptor *pb.ShardDescriptor, id identity.ReplicaID) bool {
+	return id.GetSequence() < descriptor.GetNextReplicaSequence() && descriptor.FindReplica(id.GetNode()).GetReplicaID() != id
+}
+
+// isRemoved reports whether a replica of this node is known to have left its shard. The manifest's record
+// alone is not enough: a rebuilt or restored manifest lacks it, and catching up does not bring it back.
+func (store *Store) isRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
+	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && provesRemoval(store.getRecordedDescriptor(shardID), id)
 }
 
 // handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
@@ -180,7 +190,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 		return
 	}
 	reply := &replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From}
-	if store.engine.IsRemoved(message.Shard, message.To) {
+	if store.isRemoved(message.Shard, message.To) {
 		reply.Kind = replica.KindErased
 	}
 	store.host.SendMessage(reply)

@@ -10,6 +10,11 @@ func (store *Store) SetReplicaAdmission(check func(identity.ShardID, pb.ReplicaR
 	store.checkNewReplica = check
 }
 
+// SetDescriptorLookup sets the source of the descriptors that the directory has recorded. lookup returns nil for an unknown shard.
+func (store *Store) SetDescriptorLookup(lookup func(identity.ShardID) *pb.ShardDescriptor) {
+	store.getRecordedDescriptor = lookup
+}
+
 // CancelMove makes one attempt to remove the learner of a shard that this node leads.
 func (store *Store) CancelMove(id identity.ShardID) {
 	if leader, _ := store.findReplica(id); leader != nil {

@@ -145,7 +145,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	switch {
 	case store.hasFailed:
 		return makeRefusal("the node has failed")
-	case store.engine.IsRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
+	case store.isRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		return makeRefusal("the disk is full")

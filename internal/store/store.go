@@ -82,8 +82,9 @@ type Store struct {
 	dataShards []*localShard
 	loss       lossRecord
 
-	// checkNewReplica may be nil.
-	checkNewReplica func(identity.ShardID, pb.ReplicaRole) error
+	// checkNewReplica and getRecordedDescriptor may be nil.
+	checkNewReplica       func(identity.ShardID, pb.ReplicaRole) error
+	getRecordedDescriptor func(identity.ShardID) *pb.ShardDescriptor
 
 	observers []Observer
 	outgoing  outgoingSnapshots
