@@ -487,7 +487,9 @@ type ClusterRecord struct {
 	// No file on any node holds a version that is hidden or shadowed at this timestamp.
 	ErasedThrough uint64 `protobuf:"fixed64,4,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
 	// Set if some keys have a higher watermark than erased_through.
-	Watermarks    *Watermarks `protobuf:"bytes,5,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Watermarks *Watermarks `protobuf:"bytes,5,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// The directory shard's epoch when this was written.
+	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -555,6 +557,13 @@ func (x *ClusterRecord) GetWatermarks() *Watermarks {
 		return x.Watermarks
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Record is one row of the directory shard, and one item of the change feed.
@@ -890,6 +899,8 @@ type CacheFile struct {
 	// The copy has every change up to this one.
 	Sequence uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Records  []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	// The directory shard's epoch that the records belong to.
+	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Zero in a file of an earlier release.
 	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -938,6 +949,13 @@ func (x *CacheFile) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *CacheFile) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 func (x *CacheFile) GetClusterId() uint64 {
@@ -1419,9 +1437,11 @@ type Report struct {
 	Usages  []*ShardUsage  `protobuf:"bytes,10,rep,name=usages,proto3" json:"usages,omitempty"`
 	Erasure *ErasureReport `protobuf:"bytes,11,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The nodes that share a shard with this one.
-	PeerIds       []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
-	Watermarks    *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
-	Retention     *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
+	PeerIds    []uint32        `protobuf:"varint,12,rep,packed,name=peer_ids,json=peerIds,proto3" json:"peer_ids,omitempty"`
+	Watermarks *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	Retention  *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The directory shard's epoch that record_sequence belongs to.
+	RecordEpoch   uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1572,13 @@ func (x *Report) GetRetention() *RetentionFlags {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *Report) GetRecordEpoch() uint64 {
+	if x != nil {
+		return x.RecordEpoch
+	}
+	return 0
 }
 
 // ErasureEvidence is what the service knows of the nodes' files.
@@ -1816,8 +1843,10 @@ type Feed struct {
 	// Why the service cannot connect to the node's address, and whether it is trying to.
 	AddressFailure    string `protobuf:"bytes,30,opt,name=address_failure,json=addressFailure,proto3" json:"address_failure,omitempty"`
 	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The directory shard's epoch. Unless it is the report's record_epoch, the records begin with the first.
+	RecordEpoch   uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -1918,6 +1947,13 @@ func (x *Feed) GetIsCheckingAddress() bool {
 		return x.IsCheckingAddress
 	}
 	return false
+}
+
+func (x *Feed) GetRecordEpoch() uint64 {
+	if x != nil {
+		return x.RecordEpoch
+	}
+	return 0
 }
 
 type SetSettingRequest struct {
@@ -2617,7 +2653,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd9\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xef\x01\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -2626,7 +2662,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eerased_through\x18\x04 \x01(\x06R\rerasedThrough\x12A\n" +
 	"\n" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
-	"watermarks\"\x82\x03\n" +
+	"watermarks\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
@@ -2649,10 +2686,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vCopysetList\x12:\n" +
 	"\bcopysets\x18\x01 \x03(\v2\x1e.tidemark.directory.v1.CopysetR\bcopysets\"$\n" +
 	"\aCopyset\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x7f\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x95\x01\n" +
 	"\tCacheFile\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
-	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x14\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"h\n" +
 	"\x04Seed\x12(\n" +
@@ -2696,7 +2734,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\x99\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xbc\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -2716,7 +2754,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
-	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\"\x89\x01\n" +
+	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12!\n" +
+	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"\x89\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\"\xa7\x01\n" +
@@ -2734,7 +2773,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xbd\x03\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xe0\x03\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -2747,7 +2786,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\x12'\n" +
 	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
-	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\"z\n" +
+	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12!\n" +
+	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x90\x06\n" +

@@ -1268,7 +1268,11 @@ func (x *SetClusterVersion) GetVersion() uint32 {
 type Rejoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for all replicas.
-	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The incarnation that asked for it. Zero for all replicas, and in entries of older releases.
+	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// If not zero, an operator's recovery begins this epoch. The command is then the only one of its entry.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1310,12 +1314,28 @@ func (x *Rejoin) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *Rejoin) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Rejoin) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // RejoinRecord is the timestamp of a replica's latest Rejoin.
 type RejoinRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero for all replicas.
-	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// That of the Rejoin.
+	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1364,6 +1384,67 @@ func (x *RejoinRecord) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *RejoinRecord) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// Recovery records the start of an epoch.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// That of its Rejoin. The entries of earlier epochs at or above it were given up.
+	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Recovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Recovery) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Membership is what a replica's checkpoint and whole log say about the shard's replicas.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1376,7 +1457,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1469,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1482,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Membership) GetShard() *tidemarkpb.ShardDescriptor {
@@ -1436,7 +1517,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1529,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1542,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PendingWrite) GetRequest() *tidemarkpb.WriteRequest {
@@ -1516,7 +1597,7 @@ type PreparedWrite struct {
 
 func (x *PreparedWrite) Reset() {
 	*x = PreparedWrite{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1609,7 @@ func (x *PreparedWrite) String() string {
 func (*PreparedWrite) ProtoMessage() {}
 
 func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1622,7 @@ func (x *PreparedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedWrite.ProtoReflect.Descriptor instead.
 func (*PreparedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PreparedWrite) GetPart() *tidemarkpb.WriteRequest {
@@ -1600,7 +1681,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1693,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1706,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipt) GetId() *tidemarkpb.RequestId {
@@ -1717,13 +1798,15 @@ type Metadata struct {
 	SealBlocks [][]byte `protobuf:"bytes,24,rep,name=seal_blocks,json=sealBlocks,proto3" json:"seal_blocks,omitempty"`
 	// The timestamp of the last ChangeSeals that was a removal.
 	SealRemovalTimestamp uint64 `protobuf:"fixed64,25,opt,name=seal_removal_timestamp,json=sealRemovalTimestamp,proto3" json:"seal_removal_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In log order.
+	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1818,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1831,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Metadata) GetFormatVersion() uint32 {
@@ -1877,6 +1960,13 @@ func (x *Metadata) GetSealRemovalTimestamp() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
 // ExpiredRequests refuses the IDs of one client that exceed neither bound. Their results may have been evicted.
 type ExpiredRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1889,7 +1979,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1991,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2004,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -1951,7 +2041,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2053,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2066,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2014,7 +2104,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2116,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2129,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2091,7 +2181,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2193,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2206,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2260,13 +2350,19 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fReleaseReceipts\x128\n" +
 	"\x18through_commit_timestamp\x18\x01 \x01(\x06R\x16throughCommitTimestamp\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"'\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"_\n" +
 	"\x06Rejoin\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x01 \x01(\x04R\treplicaId\"K\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"m\n" +
 	"\fRejoinRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\">\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"{\n" +
 	"\n" +
 	"Membership\x122\n" +
@@ -2294,7 +2390,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
-	"\x04seal\x18\f \x01(\bR\x04seal\"\xa3\a\n" +
+	"\x04seal\x18\f \x01(\bR\x04seal\"\xe0\a\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2315,7 +2411,10 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10expired_requests\x18\x10 \x03(\v2\".tidemark.shard.v1.ExpiredRequestsR\x0fexpiredRequests\x12\x1f\n" +
 	"\vseal_blocks\x18\x18 \x03(\fR\n" +
 	"sealBlocks\x124\n" +
-	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\"h\n" +
+	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12;\n" +
+	"\n" +
+	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
+	"recoveries\"h\n" +
 	"\x0fExpiredRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -2351,7 +2450,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2371,26 +2470,27 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*SetClusterVersion)(nil),            // 15: tidemark.shard.v1.SetClusterVersion
 	(*Rejoin)(nil),                       // 16: tidemark.shard.v1.Rejoin
 	(*RejoinRecord)(nil),                 // 17: tidemark.shard.v1.RejoinRecord
-	(*Membership)(nil),                   // 18: tidemark.shard.v1.Membership
-	(*PendingWrite)(nil),                 // 19: tidemark.shard.v1.PendingWrite
-	(*PreparedWrite)(nil),                // 20: tidemark.shard.v1.PreparedWrite
-	(*Receipt)(nil),                      // 21: tidemark.shard.v1.Receipt
-	(*Metadata)(nil),                     // 22: tidemark.shard.v1.Metadata
-	(*ExpiredRequests)(nil),              // 23: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 24: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 25: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 26: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 27: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 28: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 29: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 30: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 31: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 32: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 33: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 34: tidemark.v1.ErrorCode
+	(*Recovery)(nil),                     // 18: tidemark.shard.v1.Recovery
+	(*Membership)(nil),                   // 19: tidemark.shard.v1.Membership
+	(*PendingWrite)(nil),                 // 20: tidemark.shard.v1.PendingWrite
+	(*PreparedWrite)(nil),                // 21: tidemark.shard.v1.PreparedWrite
+	(*Receipt)(nil),                      // 22: tidemark.shard.v1.Receipt
+	(*Metadata)(nil),                     // 23: tidemark.shard.v1.Metadata
+	(*ExpiredRequests)(nil),              // 24: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 25: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 26: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 27: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 28: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 29: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 30: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 31: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 32: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 33: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 34: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 35: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	27, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	28, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -2406,40 +2506,41 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
 	12, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
 	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
-	27, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	28, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	28, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	29, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
 	4,  // 18: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	29, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	28, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	28, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	28, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	29, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	30, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	29, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	29, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	29, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	30, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
 	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	30, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	31, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	32, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	31, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	32, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	33, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	17, // 28: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	27, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	33, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	27, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	28, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	29, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	32, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	19, // 35: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	20, // 36: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	21, // 37: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	25, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	28, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	34, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	28, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	29, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	30, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	33, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	20, // 35: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	21, // 36: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	22, // 37: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	26, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	17, // 39: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	24, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	25, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
 	9,  // 41: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	23, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	26, // 43: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	34, // 44: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	24, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	18, // 43: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	27, // 44: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	35, // 45: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2471,7 +2572,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

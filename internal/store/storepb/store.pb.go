@@ -7,6 +7,7 @@
 package storepb
 
 import (
+	shardpb "github.com/wilvane/tidemark/internal/shard/shardpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -372,8 +373,13 @@ type VoterReport struct {
 	// The node does not drain, and its disk and clock are healthy.
 	CanLead        bool   `protobuf:"varint,12,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	RejoinChecksum uint64 `protobuf:"varint,13,opt,name=rejoin_checksum,json=rejoinChecksum,proto3" json:"rejoin_checksum,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Incarnation    uint64 `protobuf:"fixed64,40,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// That of the replica's last applied Rejoin.
+	RejoinTimestamp uint64 `protobuf:"fixed64,41,opt,name=rejoin_timestamp,json=rejoinTimestamp,proto3" json:"rejoin_timestamp,omitempty"`
+	// The rejoins in the replica's checkpoint and log.
+	Rejoins       []*shardpb.RejoinRecord `protobuf:"bytes,42,rep,name=rejoins,proto3" json:"rejoins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -497,11 +503,32 @@ func (x *VoterReport) GetRejoinChecksum() uint64 {
 	return 0
 }
 
+func (x *VoterReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *VoterReport) GetRejoinTimestamp() uint64 {
+	if x != nil {
+		return x.RejoinTimestamp
+	}
+	return 0
+}
+
+func (x *VoterReport) GetRejoins() []*shardpb.RejoinRecord {
+	if x != nil {
+		return x.Rejoins
+	}
+	return nil
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\"\xa4\x02\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\"internal/shard/shardpb/shard.proto\"\xa4\x02\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -525,7 +552,7 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
 	"\x10HighestTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x128\n" +
-	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xb7\x03\n" +
+	"\areports\x18\x02 \x03(\v2\x1e.tidemark.store.v1.VoterReportR\areports\"\xbf\x04\n" +
 	"\vVoterReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -542,7 +569,10 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	" \x01(\x04R\blastTerm\x12\x19\n" +
 	"\bis_voter\x18\v \x01(\bR\aisVoter\x12\x19\n" +
 	"\bcan_lead\x18\f \x01(\bR\acanLead\x12'\n" +
-	"\x0frejoin_checksum\x18\r \x01(\x04R\x0erejoinChecksumB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\x0frejoin_checksum\x18\r \x01(\x04R\x0erejoinChecksum\x12 \n" +
+	"\vincarnation\x18( \x01(\x06R\vincarnation\x12)\n" +
+	"\x10rejoin_timestamp\x18) \x01(\x06R\x0frejoinTimestamp\x129\n" +
+	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoinsB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -558,21 +588,23 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 
 var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_store_storepb_store_proto_goTypes = []any{
-	(*SnapshotChunk)(nil),    // 0: tidemark.store.v1.SnapshotChunk
-	(*SnapshotReply)(nil),    // 1: tidemark.store.v1.SnapshotReply
-	(*DataLoss)(nil),         // 2: tidemark.store.v1.DataLoss
-	(*KeySpan)(nil),          // 3: tidemark.store.v1.KeySpan
-	(*HighestTimestamp)(nil), // 4: tidemark.store.v1.HighestTimestamp
-	(*VoterReport)(nil),      // 5: tidemark.store.v1.VoterReport
+	(*SnapshotChunk)(nil),        // 0: tidemark.store.v1.SnapshotChunk
+	(*SnapshotReply)(nil),        // 1: tidemark.store.v1.SnapshotReply
+	(*DataLoss)(nil),             // 2: tidemark.store.v1.DataLoss
+	(*KeySpan)(nil),              // 3: tidemark.store.v1.KeySpan
+	(*HighestTimestamp)(nil),     // 4: tidemark.store.v1.HighestTimestamp
+	(*VoterReport)(nil),          // 5: tidemark.store.v1.VoterReport
+	(*shardpb.RejoinRecord)(nil), // 6: tidemark.shard.v1.RejoinRecord
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
 	5, // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
