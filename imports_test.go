@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/lsm", "internal/raftlog", "internal/liveness", "internal/env/simenv"},
 	{"internal/manifest", "internal/transport"},
 	{"internal/table", "internal/framed"},
-	{"internal/recipient", "internal/replica/raft"},
+	{"internal/recipient", "internal/bootstrap", "internal/replica/raft"},
 	{"api", "internal/watermark", "internal/tombstone", "internal/env/statefile"},
 	{"tuple", "internal/checker", "internal/env", "internal/hlc", "internal/keyspan", "internal/identity", "internal/dirlock", "internal/prefetch", "internal/membudget", "internal/bufferpool", "internal/version", "internal/knownbug"},
 }

@@ -56,6 +56,7 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 		{"go", "build", "-o", binary, "./cmd/tidemark"},
 		{binary, "cert", "create-ca", "--certs-dir", certsDirectory},
 		{binary, "cert", "create-node", "localhost", "*.tidemark.tidemark.svc", "--certs-dir", certsDirectory},
+		{binary, "cert", "create-client", "admin", "--certs-dir", certsDirectory},
 		{"chmod", "0440", filepath.Join(certsDirectory, "node.key")},
 	} {
 		output, err := runCommand(arguments...)
@@ -97,6 +98,8 @@ func TestStatefulSetArgumentsFormAClusterThatPassesItsProbes(t *testing.T) {
 			require.Contains(t, output, "503")
 		}
 	}
+	output, err := runCommand(binary, "init", "--certs-dir", certsDirectory, "--endpoints", addresses[0])
+	require.NoError(t, err, output)
 	for index := range podCount {
 		waitForProbe(index, container.Readiness)
 	}

@@ -73,6 +73,7 @@ func (run *auditRun) recordHistory() {
 		killNodes(run.nodes...)
 		_ = run.removeWitnesses(run.nodes...) // A node that never started has none.
 	}()
+	requireNoError(run.retryUntilSuccess(recoveryTimeout, func() error { return run.runCommand(nil, "init") }))
 	requireNoError(run.retryUntilSuccess(recoveryTimeout, run.checkHealth))
 	run.auditLimits()
 	run.auditFutureReads()

@@ -42,3 +42,9 @@ It now repeats while the node runs.
 
 A model-labelled review of the first version found that it also stopped a node whose event loop had stalled for 5 s, counted an emptied node
 and its old record as two members, and let an unlisted node probe forever.
+
+## An explicit command after all
+
+The listening period and the guard for short lists both failed on real processes, and `tidemark init` replaced them: see
+[the second cluster](bug-known-second-cluster.md) and [the bypassed guard](bug-join-guard-bypassed.md). The contacts remain, so that emptied
+founders find their cluster.

@@ -1253,6 +1253,175 @@ func (*FinalizeVersionResponse) Descriptor() ([]byte, []int) {
 	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{14}
 }
 
+type GetFoundersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFoundersRequest) Reset() {
+	*x = GetFoundersRequest{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFoundersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFoundersRequest) ProtoMessage() {}
+
+func (x *GetFoundersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFoundersRequest.ProtoReflect.Descriptor instead.
+func (*GetFoundersRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+}
+
+type GetFoundersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []string               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFoundersResponse) Reset() {
+	*x = GetFoundersResponse{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFoundersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFoundersResponse) ProtoMessage() {}
+
+func (x *GetFoundersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFoundersResponse.ProtoReflect.Descriptor instead.
+func (*GetFoundersResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *GetFoundersResponse) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type CreateClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The result of GetFounders.
+	Tokens        []string `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateClusterRequest) Reset() {
+	*x = CreateClusterRequest{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateClusterRequest) ProtoMessage() {}
+
+func (x *CreateClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateClusterRequest.ProtoReflect.Descriptor instead.
+func (*CreateClusterRequest) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CreateClusterRequest) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type CreateClusterResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateClusterResponse) Reset() {
+	*x = CreateClusterResponse{}
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateClusterResponse) ProtoMessage() {}
+
+func (x *CreateClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateClusterResponse.ProtoReflect.Descriptor instead.
+func (*CreateClusterResponse) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CreateClusterResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's peer protocol version. Any other than the node's own is refused.
@@ -1267,7 +1436,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1448,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1461,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeRequest) GetProtocolVersion() uint32 {
@@ -1338,7 +1507,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1519,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1532,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeResponse) GetToken() string {
@@ -1442,7 +1611,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1623,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1636,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinRequest) GetToken() string {
@@ -1508,7 +1677,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1689,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_admin_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1702,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinResponse) GetRegistration() []byte {
@@ -1662,7 +1831,15 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"2\n" +
 	"\x16FinalizeVersionRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\"\x19\n" +
-	"\x17FinalizeVersionResponse\"\x83\x01\n" +
+	"\x17FinalizeVersionResponse\"\x14\n" +
+	"\x12GetFoundersRequest\"-\n" +
+	"\x13GetFoundersResponse\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\tR\x06tokens\".\n" +
+	"\x14CreateClusterRequest\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\tR\x06tokens\"6\n" +
+	"\x15CreateClusterResponse\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x83\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
 	"\x0emember_address\x18\x02 \x01(\tR\rmemberAddress\x12!\n" +
@@ -1691,8 +1868,10 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x10GetClusterStatus\x12$.tidemark.v1.GetClusterStatusRequest\x1a\x1a.tidemark.v1.ClusterStatus\x12F\n" +
 	"\x06Verify\x12\x1a.tidemark.v1.VerifyRequest\x1a\x1e.tidemark.v1.ShardVerification0\x01\x12D\n" +
 	"\aRecover\x12\x1b.tidemark.v1.RecoverRequest\x1a\x1c.tidemark.v1.RecoverResponse\x12\\\n" +
-	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\x88\x01\n" +
-	"\tFormation\x12>\n" +
+	"\x0fFinalizeVersion\x12#.tidemark.v1.FinalizeVersionRequest\x1a$.tidemark.v1.FinalizeVersionResponse2\xb2\x02\n" +
+	"\tFormation\x12P\n" +
+	"\vGetFounders\x12\x1f.tidemark.v1.GetFoundersRequest\x1a .tidemark.v1.GetFoundersResponse\x12V\n" +
+	"\rCreateCluster\x12!.tidemark.v1.CreateClusterRequest\x1a\".tidemark.v1.CreateClusterResponse\x12>\n" +
 	"\x05Probe\x12\x19.tidemark.v1.ProbeRequest\x1a\x1a.tidemark.v1.ProbeResponse\x12;\n" +
 	"\x04Join\x12\x18.tidemark.v1.JoinRequest\x1a\x19.tidemark.v1.JoinResponseB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3"
 
@@ -1708,7 +1887,7 @@ func file_api_tidemarkpb_admin_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_admin_proto_rawDescData
 }
 
-var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: tidemark.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 1: tidemark.v1.NodeStatus
@@ -1725,28 +1904,32 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*RecoverResponse)(nil),         // 12: tidemark.v1.RecoverResponse
 	(*FinalizeVersionRequest)(nil),  // 13: tidemark.v1.FinalizeVersionRequest
 	(*FinalizeVersionResponse)(nil), // 14: tidemark.v1.FinalizeVersionResponse
-	(*ProbeRequest)(nil),            // 15: tidemark.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 16: tidemark.v1.ProbeResponse
-	(*JoinRequest)(nil),             // 17: tidemark.v1.JoinRequest
-	(*JoinResponse)(nil),            // 18: tidemark.v1.JoinResponse
-	nil,                             // 19: tidemark.v1.NodeStatus.CountersEntry
-	(*Route)(nil),                   // 20: tidemark.v1.Route
-	(*Span)(nil),                    // 21: tidemark.v1.Span
-	(*Error)(nil),                   // 22: tidemark.v1.Error
+	(*GetFoundersRequest)(nil),      // 15: tidemark.v1.GetFoundersRequest
+	(*GetFoundersResponse)(nil),     // 16: tidemark.v1.GetFoundersResponse
+	(*CreateClusterRequest)(nil),    // 17: tidemark.v1.CreateClusterRequest
+	(*CreateClusterResponse)(nil),   // 18: tidemark.v1.CreateClusterResponse
+	(*ProbeRequest)(nil),            // 19: tidemark.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 20: tidemark.v1.ProbeResponse
+	(*JoinRequest)(nil),             // 21: tidemark.v1.JoinRequest
+	(*JoinResponse)(nil),            // 22: tidemark.v1.JoinResponse
+	nil,                             // 23: tidemark.v1.NodeStatus.CountersEntry
+	(*Route)(nil),                   // 24: tidemark.v1.Route
+	(*Span)(nil),                    // 25: tidemark.v1.Span
+	(*Error)(nil),                   // 26: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
-	19, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
+	23, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
 	2,  // 1: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	20, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
+	24, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	20, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	24, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
 	9,  // 7: tidemark.v1.ShardStatus.recovery_permit:type_name -> tidemark.v1.RecoveryPermit
-	21, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	21, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	25, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	25, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
 	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	22, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	26, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
 	10, // 12: tidemark.v1.RecoveryPermit.replicas:type_name -> tidemark.v1.RecoveryReplica
 	9,  // 13: tidemark.v1.RecoverRequest.permits:type_name -> tidemark.v1.RecoveryPermit
 	0,  // 14: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
@@ -1754,17 +1937,21 @@ var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	6,  // 16: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
 	11, // 17: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
 	13, // 18: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	15, // 19: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	17, // 20: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 21: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 22: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 23: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	12, // 24: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	14, // 25: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	16, // 26: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	18, // 27: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	15, // 19: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
+	17, // 20: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
+	19, // 21: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	21, // 22: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 23: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 24: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 25: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	12, // 26: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
+	14, // 27: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	16, // 28: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
+	18, // 29: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
+	20, // 30: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	22, // 31: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	23, // [23:32] is the sub-list for method output_type
+	14, // [14:23] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1782,7 +1969,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_admin_proto_rawDesc), len(file_api_tidemarkpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -295,16 +295,24 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Formation_Probe_FullMethodName = "/tidemark.v1.Formation/Probe"
-	Formation_Join_FullMethodName  = "/tidemark.v1.Formation/Join"
+	Formation_GetFounders_FullMethodName   = "/tidemark.v1.Formation/GetFounders"
+	Formation_CreateCluster_FullMethodName = "/tidemark.v1.Formation/CreateCluster"
+	Formation_Probe_FullMethodName         = "/tidemark.v1.Formation/Probe"
+	Formation_Join_FullMethodName          = "/tidemark.v1.Formation/Join"
 )
 
 // FormationClient is the client API for Formation service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Formation creates a cluster and adds nodes to it. Only nodes call it.
+// Formation creates a cluster and adds nodes to it. Only nodes may call Probe and Join.
 type FormationClient interface {
+	// GetFounders returns the tokens of the first five nodes in --join. It fails with UNAVAILABLE unless all of them
+	// answer, and with ALREADY_EXISTS if a node in --join belongs to a cluster.
+	GetFounders(ctx context.Context, in *GetFoundersRequest, opts ...grpc.CallOption) (*GetFoundersResponse, error)
+	// CreateCluster creates a cluster of exactly the data directories with those tokens. A retry returns the same
+	// cluster. If a founder has been emptied or restarted meanwhile, the call fails with FAILED_PRECONDITION.
+	CreateCluster(ctx context.Context, in *CreateClusterRequest, opts ...grpc.CallOption) (*CreateClusterResponse, error)
 	// Probe describes a node that may not belong to a cluster yet.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
 	// Join registers a node with the directory. A repeated token gets the same node ID.
@@ -317,6 +325,26 @@ type formationClient struct {
 
 func NewFormationClient(cc grpc.ClientConnInterface) FormationClient {
 	return &formationClient{cc}
+}
+
+func (c *formationClient) GetFounders(ctx context.Context, in *GetFoundersRequest, opts ...grpc.CallOption) (*GetFoundersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetFoundersResponse)
+	err := c.cc.Invoke(ctx, Formation_GetFounders_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *formationClient) CreateCluster(ctx context.Context, in *CreateClusterRequest, opts ...grpc.CallOption) (*CreateClusterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CreateClusterResponse)
+	err := c.cc.Invoke(ctx, Formation_CreateCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *formationClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error) {
@@ -343,8 +371,14 @@ func (c *formationClient) Join(ctx context.Context, in *JoinRequest, opts ...grp
 // All implementations must embed UnimplementedFormationServer
 // for forward compatibility.
 //
-// Formation creates a cluster and adds nodes to it. Only nodes call it.
+// Formation creates a cluster and adds nodes to it. Only nodes may call Probe and Join.
 type FormationServer interface {
+	// GetFounders returns the tokens of the first five nodes in --join. It fails with UNAVAILABLE unless all of them
+	// answer, and with ALREADY_EXISTS if a node in --join belongs to a cluster.
+	GetFounders(context.Context, *GetFoundersRequest) (*GetFoundersResponse, error)
+	// CreateCluster creates a cluster of exactly the data directories with those tokens. A retry returns the same
+	// cluster. If a founder has been emptied or restarted meanwhile, the call fails with FAILED_PRECONDITION.
+	CreateCluster(context.Context, *CreateClusterRequest) (*CreateClusterResponse, error)
 	// Probe describes a node that may not belong to a cluster yet.
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
 	// Join registers a node with the directory. A repeated token gets the same node ID.
@@ -359,6 +393,12 @@ type FormationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedFormationServer struct{}
 
+func (UnimplementedFormationServer) GetFounders(context.Context, *GetFoundersRequest) (*GetFoundersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetFounders not implemented")
+}
+func (UnimplementedFormationServer) CreateCluster(context.Context, *CreateClusterRequest) (*CreateClusterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCluster not implemented")
+}
 func (UnimplementedFormationServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
@@ -384,6 +424,42 @@ func RegisterFormationServer(s grpc.ServiceRegistrar, srv FormationServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Formation_ServiceDesc, srv)
+}
+
+func _Formation_GetFounders_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetFoundersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).GetFounders(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_GetFounders_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).GetFounders(ctx, req.(*GetFoundersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Formation_CreateCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).CreateCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_CreateCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).CreateCluster(ctx, req.(*CreateClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Formation_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -429,6 +505,14 @@ var Formation_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "tidemark.v1.Formation",
 	HandlerType: (*FormationServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetFounders",
+			Handler:    _Formation_GetFounders_Handler,
+		},
+		{
+			MethodName: "CreateCluster",
+			Handler:    _Formation_CreateCluster_Handler,
+		},
 		{
 			MethodName: "Probe",
 			Handler:    _Formation_Probe_Handler,

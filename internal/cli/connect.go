@@ -33,20 +33,28 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 // connect returns a gRPC connection to whichever of --endpoints answers, for the administration
 // services. It is closed when the command ends.
 func (app *app) connect() (grpc.ClientConnInterface, error) {
+	channels, err := app.openChannels()
+	if err != nil {
+		return nil, err
+	}
+	return &failoverConnection{addresses: app.endpoints, endpoints: channels, clusterID: &app.clusterID}, nil
+}
+
+// openChannels returns a channel to each of --endpoints. They are closed when the command ends.
+func (app *app) openChannels() (channels []*grpc.ClientConn, err error) {
 	tlsConfig, err := app.loadTLSConfig()
 	if err != nil {
 		return nil, err
 	}
-	connection := &failoverConnection{addresses: app.endpoints, clusterID: &app.clusterID}
 	for _, address := range app.endpoints {
 		// Like the Go client, commands connect directly, whatever HTTPS_PROXY says.
-		endpoint, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy(),
+		channel, err := recipient.NewChannel(address, tlsConfig, grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAdminResponseBytes)))
 		if err != nil {
 			return nil, err
 		}
-		app.cleanups = append(app.cleanups, func() { _ = endpoint.Close() })
-		connection.endpoints = append(connection.endpoints, endpoint)
+		app.cleanups = append(app.cleanups, func() { _ = channel.Close() })
+		channels = append(channels, channel)
 	}
-	return connection, nil
+	return channels, nil
 }

@@ -92,8 +92,8 @@ func newStartCommand(app *app) *cobra.Command {
 		Short: "Run one node",
 		Long: `Run one node, until SIGTERM or SIGINT.
 
-Give every node the same --join: the addresses of the cluster's first five nodes. Those create the
-cluster once all five run, and every other node joins it.
+Give every node the same --join: the addresses of the cluster's first five nodes. A node never creates
+a cluster by itself: run "tidemark init" once all five run. Every other node joins that cluster.
 
 Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of the --config file
 (data-dir). A flag overrides the environment, which overrides the file.`,

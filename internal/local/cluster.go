@@ -71,14 +71,11 @@ type Process struct {
 // Cluster is a set of nodes, running or not. Calls for different nodes may be concurrent;
 // Open and AddNodes may not run beside any other call.
 type Cluster struct {
-	// outdatedNodes may run with an earlier --join list. StartNodes restarts them.
-	outdatedNodes []*Node
-
 	// Nodes are in order of creation. The first five are the founders, with IDs 1 to 5.
 	Nodes   []*Node
 	options Options
 	state   state
-	// mutex serializes the recording of node IDs.
+	// mutex serializes the creation of the cluster and the recording of node IDs.
 	mutex sync.Mutex
 	// reservations are closed when the Cluster is garbage collected.
 	reservations []net.Listener
@@ -244,10 +241,8 @@ func (cluster *Cluster) AddNodes(count int) ([]*Node, error) {
 		}
 		cluster.appendNode(node)
 	}
-	// A cluster does not grow beyond a --join list of one or two addresses.
-	if count > 0 && len(cluster.state.JoinAddresses) <= 2 {
+	if cluster.state.ClusterID == 0 {
 		cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(founderCount, len(cluster.Nodes))]
-		cluster.outdatedNodes = cluster.Nodes[:first]
 	}
 	return cluster.Nodes[first:], cluster.writeState()
 }

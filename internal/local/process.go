@@ -16,8 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/bootstrap"
 	"github.com/wilvane/tidemark/internal/dirlock"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -70,16 +73,6 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 
 // StartNodes starts those of nodes that are down, and waits until all of them are ready.
 func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
-	for _, node := range cluster.outdatedNodes {
-		processID, err := node.GetProcessID()
-		if err = errors.Join(err, node.Stop(ctx)); err != nil {
-			return err
-		}
-		if processID != 0 && !slices.Contains(nodes, node) {
-			nodes = append(slices.Clip(nodes), node)
-		}
-	}
-	cluster.outdatedNodes = nil
 	for _, node := range nodes {
 		if err := cluster.StartProcess(node); err != nil {
 			return err
@@ -129,9 +122,42 @@ func (cluster *Cluster) StartProcess(node *Node) error {
 	return nil
 }
 
-// WaitUntilReady waits until each node has joined and verified its replicas, and records its ID.
-// It fails as soon as one of the processes exits.
+// CreateIfNew does what "tidemark init" does, unless the description names a cluster. So founders
+// whose directories were emptied later create none.
+func (cluster *Cluster) CreateIfNew(ctx context.Context) error {
+	cluster.mutex.Lock()
+	defer cluster.mutex.Unlock()
+	if cluster.state.ClusterID != 0 {
+		return nil
+	}
+	connection, err := cluster.Nodes[0].Dial()
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	clusterID, err := bootstrap.CreateCluster(ctx, []grpc.ClientConnInterface{connection}, func(error) error {
+		for _, node := range cluster.Nodes {
+			if err := node.GetExitError(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if status.Code(err) == codes.AlreadyExists {
+		return nil // The nodes report their cluster's ID once they are ready.
+	} else if err != nil {
+		return fmt.Errorf("create the cluster (see %s): %w", cluster.Nodes[0].LogPath, err)
+	}
+	cluster.state.ClusterID = clusterID
+	return cluster.writeState()
+}
+
+// WaitUntilReady creates a new cluster, waits until each node has joined and verified its replicas
+// or is decommissioned, and records its ID. It fails as soon as one of the processes exits.
 func (cluster *Cluster) WaitUntilReady(ctx context.Context, nodes ...*Node) error {
+	if err := cluster.CreateIfNew(ctx); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(32)
 	statuses := make([]*pb.NodeStatus, len(nodes))
@@ -172,7 +198,7 @@ func (node *Node) waitUntilReady(ctx context.Context) (*pb.NodeStatus, error) {
 		cancel()
 		if processID, _ := node.GetProcessID(); err == nil && int(status.ProcessId) != processID {
 			reason = fmt.Sprintf("process %d, which is not this node, listens there", status.ProcessId)
-		} else if status.GetIsReady() {
+		} else if status.GetIsReady() || err == nil && isDecommissioned(ctx, connection, status.NodeId) {
 			return status, nil
 		} else if err == nil {
 			reason = "its replicas wait for their peers"
@@ -183,6 +209,14 @@ func (node *Node) waitUntilReady(ctx context.Context) (*pb.NodeStatus, error) {
 			return nil, fmt.Errorf("the node at %s is not ready: %s (see %s): %w", node.Address, reason, node.LogPath, err)
 		}
 	}
+}
+
+// isDecommissioned asks the node itself, which is never ready in that state.
+func isDecommissioned(ctx context.Context, connection *grpc.ClientConn, nodeID uint32) bool {
+	listed, _ := pb.NewFleetClient(connection).ListNodes(ctx, &pb.ListNodesRequest{})
+	return slices.ContainsFunc(listed.GetNodes(), func(node *pb.NodeInfo) bool {
+		return node.Id == nodeID && node.State == pb.NodeState_NODE_STATE_DECOMMISSIONED
+	})
 }
 
 // WaitUntilAvailable waits until the directory and every shard have a leader, as seen from the

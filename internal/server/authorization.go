@@ -69,7 +69,7 @@ func (server *Server) interceptUnary(ctx context.Context, request any, info *grp
 // interceptStartup guards the formation service before the roles are loaded.
 func (server *Server) interceptStartup(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 	if server.config.Credentials != nil {
-		if failure := security.NewPolicy(nil).AuthorizeLevel(getCaller(ctx).Name, security.LevelNode, info.FullMethod); failure != nil {
+		if failure := security.NewPolicy(nil).AuthorizeLevel(getCaller(ctx).Name, getRequiredLevel(info.FullMethod), info.FullMethod); failure != nil {
 			return nil, failure
 		}
 	}

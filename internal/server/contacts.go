@@ -12,13 +12,11 @@ import (
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
-// Empty disks cannot tell a first start from the loss of every node in --join. The other members can, so
-// they contact those addresses, and a node that was contacted founds no cluster (journal/formation.md).
+// If every node in --join has lost its disk, only the other members know the cluster. They contact those
+// addresses, so that the emptied nodes join again and refuse "tidemark init" (journal/formation.md).
 const (
-	// contactWait is how long a new node listens before it may become a founder. It exceeds
-	// announcementInterval, and the transport's connect timeout plus its redial delay.
-	contactWait          = 1500 * time.Millisecond
 	announcementInterval = 500 * time.Millisecond
+	announcementTimeout  = time.Second
 	maxContactCount      = 16
 )
 
@@ -80,9 +78,6 @@ func (server *Server) describeFoundingRefusal() string {
 		return fmt.Sprintf("the cluster of %s expects a member at this address; add that node to --join, "+
 			"or stop that cluster and restart this node to create a new one", addresses[0])
 	}
-	if time.Since(server.listenTime) < contactWait {
-		return "it is listening for an existing cluster"
-	}
 	return ""
 }
 
@@ -108,7 +103,7 @@ func (server *Server) announceCluster(ctx context.Context) {
 		if isLeader, _ := readOnLoop(ctx, server, server.node.Directory.IsLeader); !isLeader {
 			continue
 		}
-		round, cancel := context.WithTimeout(ctx, contactWait-announcementInterval)
+		round, cancel := context.WithTimeout(ctx, announcementTimeout)
 		results := server.probeAddresses(round, server.config.JoinAddresses, &pb.ProbeRequest{})
 		if cancel(); slices.ContainsFunc(results, isOwn) {
 			return

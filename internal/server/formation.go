@@ -21,12 +21,11 @@ import (
 )
 
 const (
-	maxFounderCount = 5
-	probeTimeout    = 3 * time.Second
-	joinTimeout     = 15 * time.Second
+	probeTimeout = 3 * time.Second
+	joinTimeout  = 15 * time.Second
 )
 
-// formationService answers the nodes that look for a cluster.
+// formationService answers the nodes that look for a cluster, and "tidemark init".
 type formationService struct {
 	pb.UnimplementedFormationServer
 	server *Server
@@ -61,9 +60,6 @@ func (service *formationService) Probe(_ context.Context, request *pb.ProbeReque
 func (service *formationService) Join(ctx context.Context, request *pb.JoinRequest) (*pb.JoinResponse, error) {
 	if !service.hasNode {
 		return nil, status.Error(codes.Unavailable, "the node is starting")
-	}
-	if err := service.server.checkJoinList(ctx, request.Token); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
 	}
 	registration, err := callOnLoop(ctx, service.server, func(done func(*directory.Registration, *pb.Error)) {
 		service.server.node.Directory.Register(request.Token, request.Address, request.Zone, request.MaxVersion, done)
@@ -124,7 +120,7 @@ func (server *Server) probeAddresses(ctx context.Context, addresses []string, re
 var errNotYet = errors.New("waiting")
 
 // findCluster polls the --join addresses until the node is a founder or has registered, and
-// stores its identity.
+// stores its identity. It never creates a cluster: empty disks do not show that none exists.
 func (server *Server) findCluster(ctx context.Context) error {
 	if len(server.config.JoinAddresses) == 0 {
 		return fmt.Errorf("a new node needs --join: the addresses of a cluster's first five nodes, or %s alone for a cluster of one",
@@ -133,11 +129,8 @@ func (server *Server) findCluster(ctx context.Context) error {
 	const minDelay, maxDelay, logInterval = 20 * time.Millisecond, time.Second, 10 * time.Second
 	nextLogTime := time.Second
 	for {
-		stored := *server.identity.Load()
-		err := server.tryFindCluster(ctx, &stored)
-		if err == nil {
-			return server.storeIdentity(stored)
-		} else if !errors.Is(err, errNotYet) {
+		err := server.assignIdentity(func(stored *nodeIdentity) error { return server.tryFindCluster(ctx, stored) })
+		if !errors.Is(err, errNotYet) {
 			return err
 		}
 		reason := err.Error()
@@ -154,12 +147,29 @@ func (server *Server) findCluster(ctx context.Context) error {
 	}
 }
 
+// assignIdentity stores the identity that assign completes, unless the node already belongs to a cluster.
+func (server *Server) assignIdentity(assign func(*nodeIdentity) error) error {
+	server.formationMutex.Lock()
+	defer server.formationMutex.Unlock()
+	stored := *server.identity.Load()
+	if stored.ClusterID != 0 {
+		return nil
+	}
+	if err := assign(&stored); err != nil {
+		return err
+	}
+	return server.storeIdentity(stored)
+}
+
 func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) error {
 	results := server.probeAddresses(ctx, server.config.JoinAddresses, &pb.ProbeRequest{})
 	members := slices.DeleteFunc(slices.Clone(results), func(result probeResult) bool { return result.response.GetClusterId() == 0 })
 	if len(members) == 0 {
 		if members = server.probeContacts(ctx); len(members) == 0 {
-			return server.foundCluster(ctx, stored, results)
+			if _, err := planFounding(server.config.JoinAddresses, results); err != nil {
+				return err
+			}
+			return fmt.Errorf("%w for a member of its cluster or, only if the cluster is new, for 'tidemark init'", errNotYet)
 		}
 	}
 	for _, member := range members {
@@ -191,66 +201,10 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) 
 	return stored.adoptRegistration(response.Registration)
 }
 
-// foundCluster makes this node the first founder, if results allow it. A founding record names only
-// durable tokens, so a founder that crashes before it has adopted the record is still one afterwards.
-func (server *Server) foundCluster(ctx context.Context, stored *nodeIdentity, results []probeResult) error {
-	addresses := server.config.JoinAddresses
-	founding, err := planFounding(stored.Token, addresses, results)
-	if err != nil {
-		return err
-	}
-	results = server.probeAddresses(ctx, addresses[:len(founding.Founders)], &pb.ProbeRequest{StoresToken: true})
-	if founding, err = planFounding(stored.Token, addresses, results); err != nil {
-		return err
-	}
-	founding.ClusterId, founding.SplitKeys = rand.Uint64()|1, server.config.SplitKeys
-	encoded, err := founding.MarshalVT()
-	if err == nil {
-		_, err = stored.adoptFounding(encoded)
-	}
-	return err
-}
-
-// planFounding names the founders if it falls to the node with token to create the cluster: it is
-// the first of the first five addresses, which all answer and have the same joinAddresses.
-func planFounding(token string, joinAddresses []string, results []probeResult) (*directory.Founding, error) {
-	founding := &directory.Founding{}
-	for index, result := range results[:min(len(results), maxFounderCount)] {
-		response := result.response
-		if result.err != nil {
-			return nil, fmt.Errorf("%w for %s: %s", errNotYet, result.address, status.Convert(result.err).Message())
-		}
-		if !slices.Equal(response.JoinAddresses, joinAddresses) {
-			return nil, fmt.Errorf("%w for %s, whose --join is %v instead of %v", errNotYet, result.address, response.JoinAddresses, joinAddresses)
-		}
-		if response.ClusterId != 0 {
-			return nil, fmt.Errorf("%w to join the cluster of %s", errNotYet, result.address)
-		}
-		if response.FoundingRefusal != "" {
-			return nil, fmt.Errorf("%w for %s: %s", errNotYet, result.address, response.FoundingRefusal)
-		}
-		for earlierIndex, founder := range founding.Founders {
-			if founder.Token == response.Token || founder.Address == response.Address {
-				return nil, fmt.Errorf("the --join addresses %s and %s are the same node, advertise the same address or have copies of one data directory",
-					results[earlierIndex].address, result.address)
-			}
-		}
-		founding.Founders = append(founding.Founders,
-			&directory.Founder{NodeId: uint32(index + 1), Token: response.Token, Address: response.Address, Zone: response.Zone})
-	}
-	if founding.Founders[0].Token != token {
-		return nil, fmt.Errorf("%w for %s to create the cluster", errNotYet, results[0].address)
-	}
-	return founding, nil
-}
-
 // checkJoinAddresses tells the transport where the nodes at the --join addresses are, so that a
 // cluster finds itself even if every address has changed. It returns an error if other nodes
 // answer there, and all of them belong to another cluster.
 func (server *Server) checkJoinAddresses(ctx context.Context) error {
-	if err := server.checkJoinList(ctx, ""); err != nil {
-		return err
-	}
 	stored := server.identity.Load()
 	var mismatch error
 	var hasPeer bool

@@ -24,17 +24,13 @@ func newProbeResults(count int) (addresses []string, results []probeResult) {
 	return addresses, results
 }
 
-func TestOnlyTheFirstAddressFoundsACluster(t *testing.T) {
+func TestOnlyTheFirstFiveAddressesAreFounders(t *testing.T) {
 	addresses, results := newProbeResults(7)
 	results[6] = probeResult{address: addresses[6], err: errors.New("down")}
-	founding, err := planFounding("token-0", addresses, results)
+	founding, err := planFounding(addresses, results)
 	require.NoError(t, err)
 	require.Len(t, founding.Founders, 5)
 	require.EqualValues(t, 5, founding.FindFounder("token-4").NodeId)
-	for _, token := range []string{"token-1", "token-5", "unlisted"} {
-		_, err := planFounding(token, addresses, results)
-		require.ErrorIs(t, err, errNotYet)
-	}
 }
 
 func TestFoundingNeedsFiveDistinctNodesThatAgree(t *testing.T) {
@@ -47,7 +43,7 @@ func TestFoundingNeedsFiveDistinctNodesThatAgree(t *testing.T) {
 	} {
 		addresses, results := newProbeResults(5)
 		change(&results[4])
-		_, err := planFounding("token-0", addresses, results)
+		_, err := planFounding(addresses, results)
 		require.ErrorContains(t, err, expectedMessage)
 	}
 }

@@ -8,10 +8,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/local"
@@ -70,35 +74,74 @@ func TestTwoEmptiedFoundersRejoinTheirCluster(t *testing.T) {
 	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:2])
 }
 
-func TestClusterDoesNotGrowBeyondAShortJoinList(t *testing.T) {
+// The only node in --join loses its disk while the other members are down, and starts first.
+func TestEmptiedFounderWaitsForItsCluster(t *testing.T) {
 	t.Parallel()
-	var shortList string
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 2, ConfigureProcess: func(_ *local.Node, process *local.Process) {
-		if shortList != "" {
-			index := slices.IndexFunc(process.Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--join=") })
-			process.Arguments[index] = "--join=" + shortList
-		}
-	}})
-	founders := strings.Join(cluster.GetEndpoints(), ",")
-	shortList = founders
-	added, err := cluster.AddNodes(1)
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	growCluster(t, cluster, 4)
+	founder, key := cluster.Nodes[0], []byte("key")
+	_, err := pb.NewKeyValueClient(dialNode(t, founder)).Write(t.Context(), &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}})
 	require.NoError(t, err)
-	require.NoError(t, cluster.StartProcess(added[0]))
-	waitForPage(t, added[0], "/readyz", http.StatusServiceUnavailable, "restart them with at least 3 addresses")
+	require.NoError(t, cluster.Kill())
+	emptyNodes(t, cluster, founder)
+	require.NoError(t, cluster.StartProcess(founder))
+	require.NoError(t, cluster.CreateIfNew(t.Context()))
+	waitForPage(t, founder, "/readyz", http.StatusServiceUnavailable, "tidemark init")
 
-	shortList = ""
-	require.NoError(t, added[0].Kill())
-	require.NoError(t, cluster.StartNodes(newStartContext(t), added...))
-	require.Eventually(t, func() bool {
-		listed, err := pb.NewFleetClient(dialNode(t, cluster.Nodes[0])).ListNodes(t.Context(), &pb.ListNodesRequest{})
-		return err == nil && len(listed.Nodes) == 3
-	}, time.Minute, 50*time.Millisecond)
+	require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
+	require.NoError(t, cluster.WaitUntilAvailable(newStartContext(t)))
+	response, err := pb.NewKeyValueClient(dialNode(t, founder)).Get(t.Context(), &pb.GetRequest{Key: key})
+	require.NoError(t, err)
+	require.NotNil(t, response.Row)
+}
 
-	shortList = founders
-	require.NoError(t, cluster.Nodes[0].Stop(newStartContext(t)))
-	require.NoError(t, cluster.StartProcess(cluster.Nodes[0]))
-	require.Eventually(t, func() bool { return cluster.Nodes[0].GetExitError() != nil }, time.Minute, 50*time.Millisecond)
-	require.ErrorContains(t, cluster.Nodes[0].GetExitError(), "restart them with at least 3 addresses")
+func startWaitingFounders(t *testing.T, cluster *local.Cluster) {
+	for _, node := range cluster.Nodes {
+		require.NoError(t, cluster.StartProcess(node))
+	}
+	for _, node := range cluster.Nodes {
+		waitForPage(t, node, "/readyz", http.StatusServiceUnavailable, "tidemark init")
+	}
+}
+
+func TestDelayedOrRepeatedCreationCreatesNothing(t *testing.T) {
+	t.Parallel()
+	cluster, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: 3, MemoryBytes: 3 * 256 << 20})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
+	startWaitingFounders(t, cluster)
+	founders, err := pb.NewFormationClient(dialNode(t, cluster.Nodes[2])).GetFounders(t.Context(), &pb.GetFoundersRequest{})
+	require.NoError(t, err)
+	request := &pb.CreateClusterRequest{Tokens: founders.Tokens}
+
+	// Concurrent attempts on all nodes create one cluster.
+	clusterIDs := make([]uint64, len(cluster.Nodes))
+	var attempts sync.WaitGroup
+	for index, node := range cluster.Nodes {
+		client := pb.NewFormationClient(dialNode(t, node))
+		attempts.Go(func() {
+			assert.EventuallyWithT(t, func(collect *assert.CollectT) {
+				response, err := client.CreateCluster(t.Context(), request)
+				require.NoError(collect, err)
+				clusterIDs[index] = response.ClusterId
+			}, time.Minute, 20*time.Millisecond)
+		})
+	}
+	attempts.Wait()
+	require.NotZero(t, clusterIDs[0])
+	require.Equal(t, slices.Repeat(clusterIDs[:1], len(clusterIDs)), clusterIDs)
+	require.NoError(t, cluster.WaitUntilReady(newStartContext(t), cluster.Nodes...))
+	_, err = pb.NewFormationClient(dialNode(t, cluster.Nodes[1])).GetFounders(t.Context(), &pb.GetFoundersRequest{})
+	require.Equal(t, codes.AlreadyExists, status.Code(err), err)
+
+	require.NoError(t, cluster.Kill())
+	emptyNodes(t, cluster, cluster.Nodes...)
+	startWaitingFounders(t, cluster)
+	for _, node := range cluster.Nodes {
+		_, err = pb.NewFormationClient(dialNode(t, node)).CreateCluster(t.Context(), request)
+		require.Equal(t, codes.FailedPrecondition, status.Code(err), err)
+		require.NoFileExists(t, filepath.Join(node.DataDirectory, "IDENTITY"))
+	}
 }
 
 func TestEmptiedFoundersWithoutReplicasRejoinTheirCluster(t *testing.T) {
@@ -142,10 +185,7 @@ func TestFormationSurvivesCrashesOfFounders(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		require.NoError(t, cluster.StartProcess(node))
 	}
-	require.Eventually(t, func() bool {
-		content, _ := os.ReadFile(filepath.Join(cluster.Nodes[0].DataDirectory, "IDENTITY"))
-		return strings.Contains(string(content), `"node_id": 1`)
-	}, time.Minute, time.Millisecond)
+	require.NoError(t, cluster.CreateIfNew(newStartContext(t)))
 	require.NoError(t, cluster.Kill())
 	require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
 	for index, node := range cluster.Nodes {

@@ -38,7 +38,8 @@ var requiredLevels = map[string]security.Level{
 	"/tidemark.v1.Purges/GetSettings":     security.LevelMonitor,
 	"/metrics":                            security.LevelMonitor,
 	"/console":                            security.LevelMonitor,
-	"/tidemark.v1.Formation/":             security.LevelNode,
+	"/tidemark.v1.Formation/Probe":        security.LevelNode,
+	"/tidemark.v1.Formation/Join":         security.LevelNode,
 }
 
 func getRequiredLevel(method string) security.Level {

@@ -52,9 +52,10 @@ type Server struct {
 	identity  atomic.Pointer[nodeIdentity]
 	// identityMutex serializes the writes of identity.
 	identityMutex sync.Mutex
-	// contacts holds the members that have called since listenTime, while the node had no cluster.
-	contacts   contactList
-	listenTime time.Time
+	// formationMutex lets one attempt at a time found or join a cluster.
+	formationMutex sync.Mutex
+	// contacts holds the members that have called while the node had no cluster.
+	contacts contactList
 	// startupReason says what the node waits for. It is nil once the node runs, and the fields
 	// below do not change from then on.
 	startupReason atomic.Pointer[string]
@@ -151,7 +152,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		return fmt.Errorf("read the limit of open files: %w", err)
 	}
 	peerListener, clientListener := transport.SplitListener(listener, int(descriptorLimit.Cur), server.logger)
-	server.listenTime, peerListener = time.Now(), server.recordContacts(peerListener)
+	peerListener = server.recordContacts(peerListener)
 	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
 	go router.run(ctx)
 	httpServer := server.newHTTPServer()
@@ -160,7 +161,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	server.framedServer = server.startFramedServer(router.newListener(router.framedConnections))
 	defer server.framedServer.closeConnections() // A failed node never answers the requests that its streams wait for.
 
-	// Until the node runs, a second gRPC server answers probes and refuses everything else.
+	// Until the node runs, a second gRPC server serves Formation and refuses everything else.
 	startupServer := grpc.NewServer(grpc.Creds(server.newRoutedCredentials()), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
 		return status.Error(codes.Unavailable, server.describeStartup())
 	}))
@@ -199,9 +200,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		}
 	}
 	go server.announceCluster(ctx)
-	if err := server.watchJoinList(ctx); err != nil {
-		return err
-	}
+	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		// The state of a failed node is unknown, so it neither drains nor writes.
 		return err
