@@ -44,7 +44,7 @@ func checkRecord(record *record, report *report) {
 }
 
 // inferOutcomes gives an abandoned write the timestamp of its marker row, if any read returned
-// that. Every other part of the write must then be present, and otherwise absent. A cutoff that the server chose comes from the receipt.
+// that. Every other part of the write must then be present, and otherwise absent.
 func inferOutcomes(record *record, report *report) {
 	abandoned := map[string]*writeRecord{}
 	for _, write := range record.writes {
@@ -56,11 +56,6 @@ func inferOutcomes(record *record, report *report) {
 		for _, returned := range read.rows {
 			if write := abandoned[returned.key]; write != nil {
 				write.commit, write.cutoff = returned.timestamp, write.sentCutoff
-				if write.hasDefaultCutoff && write.sentCutoff == 0 {
-					first := slices.MinFunc(write.rangeDeletes, func(left, right span) int { return cmp.Compare(left.start, right.start) })
-					write.cutoff = record.listedCutoffs[purgeKey{write.commit, first.start}]
-					report.countEvents("unacknowledged purges with the server's cutoff", 1)
-				}
 				delete(abandoned, returned.key)
 				report.countEvents("unacknowledged writes, applied", 1)
 			}

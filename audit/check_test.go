@@ -47,11 +47,10 @@ func addSeal(putTime time.Duration, result writeResult) func(*record) {
 	}
 }
 
-func TestAbandonedPurgeGetsTheCutoffOfItsReceipt(t *testing.T) {
+func TestAbandonedPurgeHasTheCutoffThatItSent(t *testing.T) {
 	record, results := makeValidRecord(), newReport()
 	abandoned := record.writes[3]
-	abandoned.rangeDeletes, abandoned.hasDefaultCutoff = []span{{"x", "y"}, {"a", "b"}}, true
-	record.listedCutoffs = map[purgeKey]uint64{{40, "a"}: 35}
+	abandoned.rangeDeletes, abandoned.hasDefaultCutoff, abandoned.sentCutoff = []span{{"x", "y"}, {"a", "b"}}, true, 35
 	checkRecord(record, results)
 	require.Empty(t, results.violations)
 	require.EqualValues(t, 35, abandoned.cutoff)

@@ -35,13 +35,14 @@ func (run *auditRun) auditImport() {
 
 // auditLimits sends invalid writes. Each also puts a value that no read may return.
 func (run *auditRun) auditLimits() {
-	key := makeKey(0, 0)
+	key, cutoff := makeKey(0, 0), run.fetchCutoff([]span{allKeys})
 	for name, invalidate := range map[string]func(*pb.WriteRequest){
 		"long key":            func(write *pb.WriteRequest) { write.Mutations[1].Key = make([]byte, 8<<10+1) },
 		"large value":         func(write *pb.WriteRequest) { write.Mutations[1].Value = make([]byte, 4<<20+1) },
 		"repeated key":        func(write *pb.WriteRequest) { write.Mutations[1].Key = []byte(key) },
-		"inverted span":       func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"u", "t"}) },
-		"empty bound":         func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(span{"t", ""}) },
+		"inverted span":       func(write *pb.WriteRequest) { write.RangeDeletes, write.Cutoff = convertSpans(span{"u", "t"}), cutoff },
+		"empty bound":         func(write *pb.WriteRequest) { write.RangeDeletes, write.Cutoff = convertSpans(span{"t", ""}), cutoff },
+		"missing cutoff":      func(write *pb.WriteRequest) { write.RangeDeletes = convertSpans(allKeys) },
 		"empty key":           func(write *pb.WriteRequest) { write.Mutations[1].Key = nil },
 		"wrong home position": func(write *pb.WriteRequest) { write.HomePosition = 3 },
 		"large batch": func(write *pb.WriteRequest) {
@@ -116,7 +117,7 @@ func (run *auditRun) readFinalState() {
 }
 
 func (run *auditRun) listReceipts() {
-	run.record.receipts, run.record.listedCutoffs = map[string]receipt{}, map[purgeKey]uint64{}
+	run.record.receipts = map[string]receipt{}
 	for request, hasMore := (&pb.ListPurgesRequest{Limit: 5000}), true; hasMore; {
 		var page *pb.ListPurgesResponse
 		err := run.retryUntilSuccess(recoveryTimeout, func() (err error) {
@@ -128,7 +129,6 @@ func (run *auditRun) listReceipts() {
 		run.checkPromise(promiseRecovery, err == nil, "list the receipts: %v", err)
 		for _, purge := range page.GetPurges() {
 			run.record.receipts[purge.Id] = receipt{purge.CommitTimestamp, purge.Cutoff}
-			run.record.listedCutoffs[purgeKey{purge.CommitTimestamp, string(purge.Spans[0].Start)}] = purge.Cutoff
 		}
 		request.PageToken = page.GetNextPageToken()
 		hasMore = request.PageToken != ""

@@ -34,6 +34,9 @@ func findValues(nodes []*node, values ...[]byte) (paths []string) {
 // runToEnd records write, and retries it until its answer is final.
 func (run *auditRun) runToEnd(write *writeRecord) *writeRecord {
 	write.id, write.startTime = run.lastWriteID.Add(1), run.record.getTime()
+	if write.hasDefaultCutoff && !write.hasSeal {
+		write.sentCutoff = run.fetchCutoff(write.rangeDeletes)
+	}
 	write.request = makeWriteRequest(write, newRequestID())
 	write.writeResult = run.finishWrite(write.request, newRequestID)
 	write.endTime = run.record.getTime()

@@ -123,7 +123,7 @@ func (writer *writer) runWrite(write *writeRecord) {
 	write.startTime = writer.record.getTime()
 	choice := rand.IntN(20)
 	isAbandoned, isRepeated := choice == 0 && write.name == "", choice == 1 || write.name != ""
-	if write.hasDefaultCutoff && (isAbandoned || rand.IntN(4) > 0) {
+	if write.hasDefaultCutoff {
 		write.sentCutoff = writer.fetchCutoff(write.rangeDeletes)
 	}
 	issueID := writer.issueID
@@ -149,8 +149,12 @@ func (writer *writer) runWrite(write *writeRecord) {
 	if isRepeated {
 		writer.retries.Go(func() {
 			sleepUpTo(15 * time.Second)
-			if write.name != "" { // Another process runs the same job again, with a later cutoff.
-				request.Id, request.Cutoff = newRequestID(), 0
+			if write.name != "" { // Another process runs the same job again, with a later cutoff or none.
+				request.Cutoff, request.Purge.RequiresClaim = 0, true
+				if rand.IntN(4) > 0 {
+					request.Cutoff, request.Purge.RequiresClaim = writer.fetchCutoff(write.rangeDeletes), false
+				}
+				request.Id = newRequestID()
 			}
 			writer.repeatWrite(write, request)
 		})

@@ -44,7 +44,7 @@ type writeRecord struct {
 	puts, deletes []string
 	rangeDeletes  []span
 	precondition  *precondition
-	// sentCutoff is zero if the server chose the cutoff.
+	// sentCutoff is zero for a purge with a seal, whose cutoff the server chooses.
 	sentCutoff       uint64
 	hasDefaultCutoff bool
 	name             string
@@ -87,21 +87,14 @@ type readRecord struct {
 // receipt is a listed purge.
 type receipt struct{ commit, cutoff uint64 }
 
-// purgeKey identifies a purge whose ID is unknown. start is the lowest bound of its spans.
-type purgeKey struct {
-	commit uint64
-	start  string
-}
-
 // record is everything that the clients sent and received. The mutex guards it during the run.
 type record struct {
-	mutex         sync.Mutex
-	startTime     time.Time
-	writes        []*writeRecord
-	reads         []*readRecord
-	cutoffs       []cutoffRecord
-	receipts      map[string]receipt
-	listedCutoffs map[purgeKey]uint64
+	mutex     sync.Mutex
+	startTime time.Time
+	writes    []*writeRecord
+	reads     []*readRecord
+	cutoffs   []cutoffRecord
+	receipts  map[string]receipt
 }
 
 func (record *record) getTime() time.Duration { return time.Since(record.startTime) }

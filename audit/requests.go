@@ -116,11 +116,10 @@ func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.Re
 			run.countEvents("aborted attempts", 1)
 			request.Id = renewID()
 			request.LowestUnansweredSequence = request.Id.Sequence
-		case code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, time.Now().After(deadline), run.hasFailed.Load():
+		case code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, code == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
+			code == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT, time.Now().After(deadline), run.hasFailed.Load():
 			run.checkPromise(promiseRecovery, false, "a valid write got no final answer: %v", err)
 			return result
-		case code == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:
-			run.countEvents(cutoffTimeoutEvent, 1) // Like an application that sends no cutoff, it accepts a later one.
 		case code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 			run.countEvents("attempts retried without a known outcome", 1)
 			time.Sleep(10 * time.Millisecond)
@@ -131,14 +130,21 @@ func (run *auditRun) finishWrite(request *pb.WriteRequest, renewID func() *pb.Re
 // cutoffTimeoutEvent counts the purges whose default cutoff was not fixed in time.
 const cutoffTimeoutEvent = "cutoff timeouts"
 
-// fetchCutoff makes one attempt, and returns zero if that fails.
+// fetchCutoff returns a default cutoff of spans. Like an application that repeats a refused purge, it accepts a later one.
 func (run *auditRun) fetchCutoff(spans []span) uint64 {
 	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: convertSpans(spans...)}}
-	response, _, err := sendRequest(run.pickNode(), request, attemptTimeout)
-	if getFailure(err).GetCode() == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT {
-		run.countEvents(cutoffTimeoutEvent, 1)
+	for deadline := time.Now().Add(callTimeout); ; time.Sleep(2 * time.Millisecond) {
+		response, _, err := sendRequest(run.pickNode(), request, attemptTimeout)
+		switch code := getFailure(err).GetCode(); {
+		case err == nil:
+			return response.GetTimestamp.Timestamp
+		case code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, time.Now().After(deadline), run.hasFailed.Load():
+			run.checkPromise(promiseRecovery, false, "a valid purge got no cutoff: %v", err)
+			return 0
+		case code == pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:
+			run.countEvents(cutoffTimeoutEvent, 1)
+		}
 	}
-	return response.GetGetTimestamp().GetTimestamp()
 }
 
 // runRead makes one attempt for each page, and records read if all succeed. A span of one key is a get.

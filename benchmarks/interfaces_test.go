@@ -71,7 +71,11 @@ func (caller unaryCaller) putRows(ctx context.Context, keys [][]byte, value []by
 }
 
 func (caller unaryCaller) deleteRange(ctx context.Context, span client.Span) error {
-	_, err := caller.selectNode(span.Start).Write(ctx, &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: span.Start, End: span.End}}})
+	node, spans := caller.selectNode(span.Start), []*pb.Span{{Start: span.Start, End: span.End}}
+	cutoff, err := node.GetTimestamp(ctx, &pb.GetTimestampRequest{Spans: spans})
+	if err == nil {
+		_, err = node.Write(ctx, &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff.Timestamp})
+	}
 	return err
 }
 

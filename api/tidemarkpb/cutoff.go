@@ -23,15 +23,21 @@ func (request *WriteRequest) NewCutoffRequest() *Request {
 	}}
 }
 
-// ShortenCutoffTimeout subtracts elapsed, the time since the request's arrival, from its cutoff
-// timeout. It does nothing to a request that needs no default cutoff.
+// RequireCutoff returns an INVALID_ARGUMENT error if a caller's write leaves its default cutoff to the node, which cannot
+// know how long ago the call began. request may be nil.
+func (request *WriteRequest) RequireCutoff() *Error {
+	purge := request.GetPurge()
+	if len(request.GetRangeDeletes()) == 0 || request.Cutoff != 0 || purge.GetSeal() || purge.GetName() != "" && purge.RequiresClaim {
+		return nil
+	}
+	return newInvalidError("cutoff is 0, but the write has range_deletes; set it to the result of GetTimestamp, "+
+		"unless that arrives over %v after the purge began", DefaultCutoffTimeout)
+}
+
+// ShortenCutoffTimeout subtracts elapsed, the time since the request's arrival, from the timeout of a GetTimestamp.
 func (request *Request) ShortenCutoffTimeout(elapsed time.Duration) {
-	getRemaining := func(cutoff *GetTimestampRequest) uint64 { return uint64(max(cutoff.GetCutoffTimeout()-elapsed, 1)) }
-	if write := request.Write; request.GetTimestamp != nil {
-		request.GetTimestamp.CutoffTimeoutNanoseconds = getRemaining(request.GetTimestamp)
-	} else if len(write.GetRangeDeletes()) > 0 && write.Cutoff == 0 {
-		write.Purge = cmp.Or(write.Purge, &PurgeOptions{})
-		write.Purge.CutoffTimeoutNanoseconds = getRemaining(write.NewCutoffRequest().GetTimestamp)
+	if cutoff := request.GetTimestamp; cutoff != nil {
+		cutoff.CutoffTimeoutNanoseconds = uint64(max(cutoff.GetCutoffTimeout()-elapsed, 1))
 	}
 }
 

@@ -585,7 +585,8 @@ type WriteRequest struct {
 	Mutations                []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// Each span loses the versions at or below cutoff.
 	RangeDeletes []*Span `protobuf:"bytes,4,rep,name=range_deletes,json=rangeDeletes,proto3" json:"range_deletes,omitempty"`
-	// If zero, the server calls GetTimestamp. Only a caller that sets it keeps it across lost attempts.
+	// Range deletes need it, except with purge.seal, or with purge.name and purge.requires_claim. For the default, call
+	// GetTimestamp, and discard an answer that arrives over 250 ms after the purge began.
 	Cutoff       uint64        `protobuf:"fixed64,5,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
 	Precondition *Precondition `protobuf:"bytes,6,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	// Optional details of the range deletes.
@@ -692,7 +693,7 @@ type PurgeOptions struct {
 	AllowLarge bool `protobuf:"varint,2,opt,name=allow_large,json=allowLarge,proto3" json:"allow_large,omitempty"`
 	// The authenticated caller. The server overwrites it.
 	Principal string `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
-	// As in GetTimestampRequest, for a write without a cutoff.
+	// As in GetTimestampRequest, for a CheckPurge without a cutoff.
 	CutoffTimeoutNanoseconds uint64 `protobuf:"varint,8,opt,name=cutoff_timeout_nanoseconds,json=cutoffTimeoutNanoseconds,proto3" json:"cutoff_timeout_nanoseconds,omitempty"`
 	// For a named write without a cutoff: take none, and fail with CUTOFF_TIMEOUT unless an earlier
 	// call has claimed the name. A client sets it after its own GetTimestamp has timed out.

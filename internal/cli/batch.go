@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
@@ -39,12 +40,22 @@ The batch's puts survive its own range deletes.`,
 			if err != nil {
 				return err
 			}
-			batch, err := app.readBatch(input)
+			batch, spans, err := app.readBatch(input)
 			if err != nil {
 				return newInputError("%s: %w", arguments[0], err)
 			}
 			if cutoff != 0 {
 				batch.SetCutoff(client.Timestamp(cutoff))
+			} else if len(spans) > 0 {
+				switch defaultCutoff, err := app.fixDefaultCutoff(command.Context(), spans, time.Now()); {
+				case err == nil:
+					batch.SetCutoff(defaultCutoff)
+				case purgeName != "" && isCutoffTimeout(err):
+					// The limit is used up, so the client can only rerun the name, with the cutoff of its first run.
+					app.cutoffTimeout = time.Nanosecond
+				default:
+					return addCutoffHint(err)
+				}
 			}
 			if purgeName != "" {
 				batch.SetPurgeName(string(purgeName))
@@ -53,10 +64,10 @@ The batch's puts survive its own range deletes.`,
 			if allowsLarge {
 				batch.AllowLargePurge()
 			}
-			return app.writeBatch(command.Context(), batch)
+			return addCutoffHint(app.writeBatch(command.Context(), batch))
 		},
 	}
-	command.Flags().Var(&cutoff, "cutoff", "range deletes remove the versions at or below this timestamp (default: now)")
+	command.Flags().Var(&cutoff, "cutoff", "range deletes remove the versions at or below this timestamp (default: the end of the input)")
 	command.Flags().Var(&purgeName, "name", "name the range deletes, so that a repeated batch has no effect")
 	command.Flags().BoolVar(&allowsLarge, "allow-large", false, "permit range deletes above the cluster's purge limits")
 	return command
@@ -81,8 +92,10 @@ func (line *batchLine) hasBounds() bool {
 	return line.Start != "" || line.End != "" || line.UnboundedStart || line.UnboundedEnd
 }
 
-func (app *app) readBatch(reader io.Reader) (*client.Batch, error) {
+// readBatch also returns the spans of the batch's range deletes.
+func (app *app) readBatch(reader io.Reader) (*client.Batch, []*pb.Span, error) {
 	var batch client.Batch
+	var spans []*pb.Span
 	var batchBytes int
 	err := readLines(reader, func(text []byte) error {
 		var line batchLine
@@ -101,6 +114,7 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, error) {
 		}
 		if len(operation.RangeDeletes) > 0 {
 			batch.DeleteRange(toClientSpan(operation.RangeDeletes[0].GetKeySpan()))
+			spans = append(spans, operation.RangeDeletes[0])
 		} else if mutation := operation.Mutations[0]; mutation.Delete {
 			batch.Delete(mutation.Key)
 		} else {
@@ -111,7 +125,7 @@ func (app *app) readBatch(reader io.Reader) (*client.Batch, error) {
 	if err == nil && batchBytes == 0 {
 		err = errors.New("the file has no operations")
 	}
-	return &batch, err
+	return &batch, spans, err
 }
 
 // parseBatchLine returns the line as a write with one operation, which is not validated yet.

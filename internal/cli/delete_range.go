@@ -24,6 +24,8 @@ type deleteRangeFlags struct {
 	writtenBefore                             durationFlag
 	name                                      purgeNameFlag
 	isDryRun, isConfirmed, allowsLarge, seals bool
+	// startTime is when the command started.
+	startTime time.Time
 }
 
 // purgeNameFlag is empty only if the flag is absent.
@@ -55,12 +57,12 @@ func describeCutoff(cutoff timestampFlag, writtenBefore durationFlag) string {
 }
 
 func newDeleteRangeCommand(app *app) *cobra.Command {
-	flags := deleteRangeFlags{spans: spanFlags{requiresSeparator: true}}
+	flags := deleteRangeFlags{spans: spanFlags{requiresSeparator: true}, startTime: time.Now()}
 	command := &cobra.Command{
 		Use:   "delete-range SPAN...",
 		Short: "Remove the rows of one or more spans that were written at or before a cutoff",
 		Long: "Remove the rows of one or more spans that were written at or before a cutoff, atomically.\n" +
-			"The cutoff is fixed when the command starts: rows written after it survive.\n\n" + spanHelp,
+			"The cutoff is fixed within --cutoff-timeout of the command's start: rows written after it survive.\n\n" + spanHelp,
 		Example: "  tidemark delete-range --prefix acme/general/ --dry-run\n  tidemark delete-range --tuple 12 --written-before 90d --yes",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -70,7 +72,7 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 			if flags.seals && (flags.cutoff != 0 || flags.writtenBefore != 0) {
 				return newInputError("--seal removes every row of the spans, and cannot be combined with --cutoff or --written-before")
 			}
-			return app.deleteRange(command.Context(), &flags)
+			return addCutoffHint(app.deleteRange(command.Context(), &flags))
 		},
 	}
 	flags.spans.addTo(command)
@@ -90,8 +92,9 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	if err != nil {
 		return err
 	}
-	cluster, err := app.dialClient(ctx)
-	if err != nil {
+	cutoff, err := app.choosePurgeCutoff(ctx, spans, flags)
+	// A rerun of a named purge has the cutoff of its first run.
+	if err != nil && (flags.name == "" || !isCutoffTimeout(err)) {
 		return err
 	}
 	var batch client.Batch
@@ -100,19 +103,8 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 		clientSpans[index] = toClientSpan(span)
 		batch.DeleteRange(clientSpans[index])
 	}
-	cutoff := client.Timestamp(flags.cutoff)
-	if flags.writtenBefore != 0 {
-		cutoff, err = getAgeCutoff(ctx, cluster, time.Duration(flags.writtenBefore))
-	} else if cutoff == 0 && !flags.seals {
-		cutoff, err = cluster.GetTimestamp(ctx, clientSpans...)
-	}
-	// A rerun of a named purge has the cutoff of its first run.
-	failure, isFailure := errors.AsType[*client.Error](err)
-	if err != nil && (flags.name == "" || !isFailure || failure.Code != pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT) {
-		return err
-	}
 	if flags.isDryRun || !flags.isConfirmed {
-		preview, err := app.previewPurge(ctx, cluster, spans, cutoff, flags)
+		preview, err := app.previewPurge(ctx, spans, cutoff, flags)
 		if err != nil {
 			return err
 		}
@@ -154,6 +146,24 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	return app.writeBatch(ctx, &batch, clientSpans...)
 }
 
+// choosePurgeCutoff returns the cutoff that flags select, or zero for a purge with a seal.
+func (app *app) choosePurgeCutoff(ctx context.Context, spans []keyspan.Span, flags *deleteRangeFlags) (client.Timestamp, error) {
+	if flags.writtenBefore != 0 {
+		return app.getAgeCutoff(ctx, flags.startTime, time.Duration(flags.writtenBefore))
+	}
+	if flags.cutoff != 0 || flags.seals {
+		return client.Timestamp(flags.cutoff), nil
+	}
+	var converted []*pb.Span
+	for _, span := range spans {
+		converted = append(converted, pb.NewSpan(span))
+	}
+	if flags.isDryRun { // It removes nothing, so the time to connect does not count.
+		return app.fixDefaultCutoff(ctx, converted, time.Time{})
+	}
+	return app.fixDefaultCutoff(ctx, converted, flags.startTime)
+}
+
 // emptySpansNote follows a purge of spans without rows, which may be the wrong ones.
 const emptySpansNote = `the spans held no row, at any age; check the keys (--tuple 51 and --tuple '"51"' differ)`
 
@@ -171,16 +181,19 @@ func (app *app) wereSpansEmpty(ctx context.Context, cluster *client.Client, span
 	return len(spans) > 0
 }
 
-// getAgeCutoff returns the timestamp that is age old. Of this machine's clock and a node's it takes
+// getAgeCutoff returns the timestamp that was age old at startTime. Of this machine's clock and a node's it takes
 // the earlier, so that one clock that is ahead cannot remove younger rows.
-func getAgeCutoff(ctx context.Context, cluster *client.Client, age time.Duration) (client.Timestamp, error) {
-	now := client.NewTimestamp(time.Now())
+func (app *app) getAgeCutoff(ctx context.Context, startTime time.Time, age time.Duration) (client.Timestamp, error) {
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return 0, err
+	}
 	routes, err := cluster.GetRoutes(ctx)
 	if err != nil {
 		return 0, err
 	}
 	// No row is older than the lowest valid timestamp.
-	return max(min(now, client.Timestamp(routes.ClockTimestamp)).Add(-age), hlc.MinValidTimestamp), nil
+	return max(min(client.NewTimestamp(startTime), client.Timestamp(routes.ClockTimestamp)).Add(-age), hlc.MinValidTimestamp), nil
 }
 
 // purgePreview describes the visible rows that a range delete would remove.
@@ -206,7 +219,11 @@ type purgePreview struct {
 	printedFirstKey, printedLastKey string
 }
 
-func (app *app) previewPurge(ctx context.Context, cluster *client.Client, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
+func (app *app) previewPurge(ctx context.Context, spans []keyspan.Span, cutoff client.Timestamp, flags *deleteRangeFlags) (*purgePreview, error) {
+	cluster, err := app.dialClient(ctx)
+	if err != nil {
+		return nil, err
+	}
 	preview := &purgePreview{Cutoff: cutoff, Seals: flags.seals}
 	for _, span := range spans {
 		preview.Spans = append(preview.Spans, app.formatRawSpan(span))

@@ -110,6 +110,9 @@ func (golden *goldenCluster) checkAnswers(t *testing.T, cluster *local.Cluster) 
 		request, expected := new(pb.WriteRequest), new(pb.WriteResponse)
 		require.NoError(t, request.UnmarshalVT(write.Request))
 		require.NoError(t, expected.UnmarshalVT(write.Response))
+		if request.RequireCutoff() != nil { // The release chose the cutoff, which a retry with a later one must return.
+			request.Cutoff = expected.CommitTimestamp
+		}
 		actual, err := pb.NewKeyValueClient(connection).Write(t.Context(), request)
 		require.NoError(t, err, request)
 		require.Equal(t, []any{expected.CommitTimestamp, expected.Cutoff, expected.PurgeId},

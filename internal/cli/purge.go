@@ -315,7 +315,7 @@ func newPurgeWaitCommand(app *app) *cobra.Command {
 	return command
 }
 
-// waitForErasure prints each change of the delays. After one answer, it retries while the cluster is unavailable.
+// waitForErasure prints each change of the delays. Once a node has named the cluster, it retries while the cluster is unavailable.
 func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest) (*pb.Purge, error) {
 	purges, err := app.connectPurges()
 	if err != nil {
@@ -323,7 +323,8 @@ func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest)
 	}
 	for printed := ""; ; {
 		purge, err := callFleet(ctx, app, purges.GetPurge, request)
-		if purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED || err != nil && (printed == "" || ctx.Err() == nil && getExitCode(err) != exitUnavailable) {
+		isOutage := getExitCode(err) == exitUnavailable && app.clusterID.Load() != 0
+		if purge.GetState() == pb.PurgeState_PURGE_STATE_ERASED || err != nil && (ctx.Err() == nil && !isOutage || ctx.Err() != nil && printed == "") {
 			return purge, err
 		}
 		var messages []string

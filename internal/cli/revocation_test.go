@@ -40,7 +40,7 @@ func TestRevokedUserIsRefusedByRestartingAndPausedNodes(t *testing.T) {
 		cluster.requireExit(exitSuccess, "role", "wait")
 		_, err := user.GetRoutes(t.Context(), &pb.GetRoutesRequest{})
 		require.NoError(t, err)
-		cluster.requireExit(exitSuccess, "put", "acme/1", "hello")
+		purge.Cutoff = runJSON[purgeRecord](cluster.commandRunner, "put", "acme/1", "hello").CommitTimestamp
 
 		require.NoError(t, interrupt())
 		require.Contains(t, cluster.requireExit(exitUnavailable, "role", "unassign", "purger", "app").stderr, "nodes [5] have not confirmed")

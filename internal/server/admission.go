@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -93,7 +94,7 @@ func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, dea
 // admitRequest validates request, records its caller, and charges it unless reserveMemory has. It takes over
 // reservedBytes. Unless it returns an error, the caller releases chargedBytes once the request is answered.
 func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedBytes int64) (chargedBytes int64, failure *pb.Error) {
-	if failure = request.Validate(); failure != nil {
+	if failure = cmp.Or(request.Validate(), request.Write.RequireCutoff()); failure != nil {
 		server.releaseRequest(reservedBytes)
 		return 0, failure
 	}

@@ -67,10 +67,13 @@ func TestUnaryCallsOnAnyNode(t *testing.T) {
 		_, err = client.Write(ctx, &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("a")}}, Precondition: &pb.Precondition{Key: []byte("a"), IfAbsent: true}})
 		require.Equal(t, codes.FailedPrecondition, status.Code(err))
 		require.Equal(t, written.CommitTimestamp, status.Convert(err).Details()[0].(*pb.Error).Timestamp)
-		_, err = client.Write(ctx, &pb.WriteRequest{RangeDeletes: []*pb.Span{{}}})
+		_, err = client.Write(ctx, &pb.WriteRequest{RangeDeletes: []*pb.Span{{}}, Cutoff: written.CommitTimestamp})
 		require.Equal(t, codes.InvalidArgument, status.Code(err))
 
-		purged, err := client.Write(ctx, &pb.WriteRequest{RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("o")}}})
+		spans := []*pb.Span{{Start: []byte("a"), End: []byte("o")}}
+		cutoff, err := client.GetTimestamp(ctx, &pb.GetTimestampRequest{Spans: spans, CutoffTimeoutNanoseconds: uint64(time.Minute)})
+		require.NoError(t, err)
+		purged, err := client.Write(ctx, &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff.Timestamp})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, purged.Cutoff, written.CommitTimestamp)
 		absent, err := client.Get(ctx, &pb.GetRequest{Key: []byte("n")})

@@ -199,6 +199,9 @@ func (generator *generator) writeEveryKind(round int) {
 	} {
 		request.Id = &pb.RequestId{ClientId: uint64(round), Sequence: uint64(index + 1), Timestamp: uint64(time.Now().UnixNano())}
 		request.LowestUnansweredSequence = 1
+		if spans := request.RangeDeletes; len(spans) > 0 {
+			request.Cutoff = requireValue(generator.keyValue.GetTimestamp(context.Background(), &pb.GetTimestampRequest{Spans: spans})).Timestamp
+		}
 		response := requireValue(generator.keyValue.Write(context.Background(), request))
 		generator.expected.Writes = append(generator.expected.Writes,
 			write{requireValue(request.MarshalVT()), requireValue(response.MarshalVT())})
