@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"unicode/utf8"
 )
 
 var (
@@ -35,6 +36,9 @@ func ParseKey(text string) ([]byte, error) {
 
 func appendParsedElement(key []byte, element string) ([]byte, error) {
 	if element[0] == '"' {
+		if !utf8.ValidString(element) { // Unquote would replace those bytes, and so merge distinct keys.
+			return nil, errors.New(`the quoted string is not UTF-8; write each such byte as an escape, such as \xfc`)
+		}
 		text, err := strconv.Unquote(element)
 		return AppendString(key, text), err
 	}
