@@ -19,18 +19,21 @@ func getVariableName(flag *pflag.Flag) string {
 	return variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
 }
 
-// checkVariables warns about the variables that no command reads, which Kubernetes defines for a service
-// named tidemark. It refuses one that names a flag of command, since TIDEMARK_DRY_RUN must not run a purge.
+// checkVariables reports the variables that no command reads. That is a warning only if the command is harmless
+// and has no such flag, since TIDEMARK_DRYRUN must not run a purge.
 func (app *app) checkVariables(command *cobra.Command) error {
 	isKnown := map[string]bool{}
 	for _, flags := range []*pflag.FlagSet{command.Root().PersistentFlags(), newStartCommand(app).Flags()} {
 		flags.VisitAll(func(flag *pflag.Flag) { isKnown[getVariableName(flag)] = true })
 	}
 	for _, entry := range os.Environ() {
-		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] {
+		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variablePrefix) && !isKnown[name] && !serviceVariable.MatchString(name) {
 			flagName := strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(name, variablePrefix), "_", "-"))
 			if command.Flags().Lookup(flagName) != nil {
 				return newInputError("the environment variable %s is not read; unset it, and pass --%s instead", name, flagName)
+			}
+			if !isHarmless(command) {
+				return newInputError("the environment variable %s names no global flag and no flag of 'start'; correct or unset it", name)
 			}
 			fmt.Fprintf(app.stderr, "Warning: the environment variable %s is ignored: it names no global flag and no flag of 'start'.\n", name)
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ func TestMisspelledVariableIsReported(t *testing.T) {
 	require.Contains(t, warnings, "TIDEMARK_ENDPOINT ")
 	require.NotRegexp(t, "confidential|DATA_DIR|TIMEOUT", warnings)
 
+	require.NoError(t, os.Unsetenv("TIDEMARK_ENDPOINT"))
 	t.Setenv("TIDEMARK_DRY_RUN", "true")
 	require.Contains(t, commandRunner{t: t}.requireExit(exitInvalidInput, "delete-range").stderr, "pass --dry-run instead")
 }

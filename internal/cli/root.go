@@ -96,7 +96,11 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
 	hasStarted := false
-	prepareCommands(root, func() { hasStarted = true })
+	prepareCommands(root, func(command *cobra.Command) error {
+		err := checkArguments(command, arguments)
+		hasStarted = err == nil
+		return err
+	})
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
@@ -128,7 +132,8 @@ func newRootCommand(app *app) *cobra.Command {
 	flags.StringSliceVar(&app.endpoints, "endpoints", []string{defaultAddress}, "host:port of one or more nodes")
 	flags.StringVarP(&app.outputFormat, "output", "o", "table", "output format: table or json")
 	flags.BoolVar(&app.isHex, "hex", false, "keys and values are hexadecimal, in input and output")
-	flags.DurationVar(&app.timeout, "timeout", 30*time.Second, "time limit of each request, retries included")
+	app.timeout = 30 * time.Second
+	flags.Var((*durationFlag)(&app.timeout), "timeout", "time limit of each request, retries included")
 	flags.DurationVar(&app.cutoffTimeout, "cutoff-timeout", pb.DefaultCutoffTimeout, "time limit for fixing the default cutoff of a purge")
 	flags.StringVar(&app.certsDirectory, "certs-dir", "", "the `directory` of the certificates for mutual TLS (default: no TLS)")
 	flags.StringVar(&app.user, "user", security.AdminUser, "use this user's client certificate from --certs-dir")
@@ -156,9 +161,9 @@ func newRootCommand(app *app) *cobra.Command {
 	return root
 }
 
-// prepareCommands makes each command call onStart once its command line is accepted, and makes
+// prepareCommands makes each command call onStart once its command line is parsed, and makes
 // each command group refuse an unknown subcommand.
-func prepareCommands(parent *cobra.Command, onStart func()) {
+func prepareCommands(parent *cobra.Command, onStart func(*cobra.Command) error) {
 	for _, command := range parent.Commands() {
 		prepareCommands(command, onStart)
 		run := command.RunE
@@ -167,7 +172,9 @@ func prepareCommands(parent *cobra.Command, onStart func()) {
 			run = func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			onStart()
+			if err := onStart(command); err != nil {
+				return err
+			}
 			return run(command, arguments)
 		}
 	}
