@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/hex"
@@ -11,13 +12,17 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
@@ -142,6 +147,10 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if export.remaining, err = flags.spans.getSpan(app); err != nil {
 		return err
 	}
+	// An export removes nothing, so its timestamp may be fixed late.
+	app.cutoffTimeout = min(app.timeout, pb.MaxCutoffTimeout)
+	// A closed pipe then fails the write, and the hold is released.
+	signal.Ignore(syscall.SIGPIPE)
 	if export.cluster, err = app.dialClient(ctx); err != nil {
 		return err
 	}
@@ -151,13 +160,19 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	}
 	export.clusterID = routes.ClusterId
 	var file *os.File
+	var offset int64
 	if flags.isResumed {
 		if file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err == nil {
 			defer file.Close()
-			err = export.loadProgress(file, uint64(flags.timestamp))
+			if err = lockFile(file); err == nil {
+				offset, err = export.loadProgress(file, uint64(flags.timestamp))
+			}
 		}
 		if err != nil {
 			return newInputError("resume %s: %w", path, err)
+		}
+		if err := export.checkCluster(ctx); err != nil {
+			return fmt.Errorf("resume %s: %w", path, err)
 		}
 	}
 	isNew := export.header == nil
@@ -173,6 +188,9 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 			return newInputError("%w", err)
 		}
 		defer file.Close()
+		if err := lockFile(file); err != nil {
+			return newInputError("%s: %w", path, err)
+		}
 	}
 	if file != nil {
 		export.output.Reset(file)
@@ -184,7 +202,14 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 		}
 		return err
 	}
-	if err = export.writeLines(ctx, isNew); err == nil && file != nil {
+	if flags.isResumed && !export.isComplete {
+		_, err = file.Seek(offset, io.SeekStart)
+		err = cmp.Or(err, file.Truncate(offset))
+	}
+	if err == nil {
+		err = export.writeLines(ctx, isNew)
+	}
+	if err == nil && file != nil {
 		err = file.Sync()
 	}
 	isResumable := err != nil && file != nil && !errors.Is(err, client.ErrBelowGCThreshold)
@@ -196,9 +221,43 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	return export.printSummary(file == nil)
 }
 
-// makeHeader fixes the export's timestamp by a first read, which also checks it and the permission.
-func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timestamp) error {
+// lockFile excludes other exports until file is closed.
+func lockFile(file *os.File) error {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return errors.New("another export is writing the file")
+	}
+	return err
+}
+
+// checkCluster refuses to resume another cluster's export. A header of release 0.1.0 names no cluster, so its hold does.
+func (export *exporter) checkCluster(ctx context.Context) error {
+	header := export.header
+	if header == nil || header.ClusterID == export.clusterID {
+		return nil
+	} else if header.ClusterID != 0 {
+		return newInputError("the file is an export of cluster %d, but --endpoints name cluster %d", header.ClusterID, export.clusterID)
+	}
+	holds, err := export.cluster.ListHolds(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(holds, func(hold *pb.Hold) bool { return hold.Name == header.HoldID && hold.Timestamp == header.ReadTimestamp }) {
+		return nil
+	}
+	return newInputError("the file names no cluster, and cluster %d lacks its hold %s; start a new export", export.clusterID, header.HoldID)
+}
+
+// makeHeader fixes the export's timestamp. A first read checks it and the permission.
+func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timestamp) (err error) {
 	span := export.remaining
+	if timestamp == 0 { // A latest read of an idle span has an old timestamp, which would misdate the file.
+		if timestamp, err = export.cluster.GetTimestamp(ctx, toClientSpan(span)); errors.Is(err, client.ErrCutoffTimeout) {
+			return newExitError(exitUnavailable, "a shard of the span had no quorum within --timeout %s", export.app.cutoffTimeout)
+		} else if err != nil {
+			return err
+		}
+	}
 	page, err := export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: timestamp, Limit: 1})
 	export.header = &exportHeader{
 		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
@@ -210,46 +269,37 @@ func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timesta
 	return err
 }
 
-// loadProgress reads an interrupted export, and leaves file at the end of its last whole line. It
-// changes only a file that is an export of the same span.
-func (export *exporter) loadProgress(file *os.File, timestamp uint64) error {
+// loadProgress reads an interrupted export of the same span, and returns the offset after its last whole line.
+func (export *exporter) loadProgress(file *os.File, timestamp uint64) (offset int64, err error) {
 	reader, span := bufio.NewReaderSize(file, 1<<20), export.remaining
-	var offset int64
 	for lineNumber := 1; !export.isComplete; lineNumber++ {
 		text, err := reader.ReadBytes('\n')
+		var line exportLine
 		if errors.Is(err, io.EOF) && (export.header != nil || len(text) == 0) {
+			export.isComplete = decodeJSONLine(text, &line) == nil && line.Footer != nil
 			break
 		}
-		var line exportLine
 		if err == nil {
 			err = decodeJSONLine(text, &line)
 		}
 		if export.header == nil && line.Header == nil {
-			return errors.New("the file does not begin with the header of an export")
+			return 0, errors.New("the file does not begin with the header of an export")
 		}
 		if err == nil {
 			err = export.loadLine(&line, span, timestamp)
 		}
 		if err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
+			return 0, fmt.Errorf("line %d: %w", lineNumber, err)
 		}
 		offset += int64(len(text))
 	}
-	if export.isComplete {
-		return nil
-	}
-	if _, err := file.Seek(offset, io.SeekStart); err != nil {
-		return err
-	}
-	return file.Truncate(offset)
+	return offset, nil
 }
 
 func (export *exporter) loadLine(line *exportLine, span keyspan.Span, timestamp uint64) error {
 	switch {
 	case export.header == nil:
-		if export.header = line.Header; line.Header.ClusterID != export.clusterID {
-			return fmt.Errorf("the file is an export of cluster %d, but --endpoints name cluster %d", line.Header.ClusterID, export.clusterID)
-		}
+		export.header = line.Header
 		if export.hasVersions != (line.Header.Version == versionsFormatVersion) {
 			return errors.New("--versions must be as in the interrupted export")
 		}

@@ -66,7 +66,7 @@ func TestExportAndImport(t *testing.T) {
 		require.Equal(t, []string{"a/above-cutoff=1", "a/edited=1"}, runner.readRows("scan", "--prefix", "a/"))
 
 		rowsOnly := writeTestFile(t, strings.Join(strings.Split(readTestFile(t, path), "\n")[1:4], "\n"))
-		require.Equal(t, importCounts{ExistingCount: 2, PurgedCount: 1}, runJSON[importCounts](runner, "import", rowsOnly))
+		require.Contains(t, runner.requireExit(exitInvalidInput, "import", rowsOnly).stderr, "--exported-at")
 		foreign := writeTestFile(t, `{"key": "a/foreign", "value": "1"}`)
 		require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--exported-at", first.CommitTimestamp))
 		require.Equal(t, importCounts{ImportedCount: 1}, runJSON[importCounts](runner, "import", foreign, "--restore-purged"))

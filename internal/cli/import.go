@@ -46,6 +46,8 @@ type importer struct {
 	cluster   *client.Client
 	clusterID uint64
 	purges    purgeFilter
+	// journal is nil with --restore-purged.
+	journal *importJournal
 
 	header   *exportHeader
 	footer   *exportFooter
@@ -73,8 +75,8 @@ func newImportCommand(app *app) *cobra.Command {
   {"key": "acme/general/001", "value": "hello"}
 
 Each row is written by itself, with a new timestamp. Rows that exist, and rows that were purged after
-the export, are left out, so it is safe to run an import again. If a purge covers a row's key and nothing
-says which came first, the import stops and names the flags that decide it.`,
+the export, are left out. A row that a point delete has removed is loaded again. If a purge covers a row's
+key and nothing says which came first, the import stops and names the flags that decide it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.importFile(command.Context(), arguments[0], &flags)
@@ -96,7 +98,12 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return err
 	}
 	load := &importer{app: app, ctx: ctx, flags: flags, chunkKeys: map[string]bool{}, printTime: time.Now()}
-	load.purges = purgeFilter{app: app, exportTimestamp: hlc.Timestamp(flags.exportTimestamp)}
+	load.purges = purgeFilter{app: app, exportTimestamp: hlc.Timestamp(flags.exportTimestamp), knownPurgeIDs: map[string]bool{}}
+	if !flags.restoresPurged {
+		if load.journal, err = app.createImportJournal(); err != nil {
+			return err
+		}
+	}
 	if load.cluster, err = app.dialClient(ctx); err != nil {
 		return err
 	}
@@ -109,7 +116,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return newInputError("--exported-at is %s, expected at most the cluster's time of %s",
 			formatTime(uint64(flags.exportTimestamp)), formatTime(routes.ClockTimestamp))
 	}
-	load.clusterID = routes.ClusterId
+	load.clusterID, load.purges.startTimestamp = routes.ClusterId, hlc.Timestamp(routes.ClockTimestamp)
 	inputError := readLines(input, load.readLine)
 	if inputError == nil && load.header != nil && load.footer == nil {
 		inputError = errors.New("the export has no footer, so it is incomplete; finish it with 'tidemark export --resume'")
@@ -123,6 +130,10 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 	}
 	if load.sendChunk(); load.failure == nil {
 		load.finishChunk()
+	}
+	if load.journal != nil && len(load.journal.chunks) > 0 {
+		// An interrupted import also leaves no purged row.
+		load.failure = cmp.Or(load.failure, load.refreshReceipts(context.WithoutCancel(ctx)))
 	}
 	doneCount := load.counts.getTotal()
 	switch {

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -29,12 +31,12 @@ func (load *importer) addRow(row client.Row) {
 }
 
 // startCalls starts one call for each row, and returns a function that waits for their results.
-func startCalls(rows []client.Row, start func(row client.Row, done func(error))) (waitForResults func() []error) {
+func startCalls(rows []client.Row, start func(index int, done func(error))) (waitForResults func() []error) {
 	results := make([]error, len(rows))
 	var group sync.WaitGroup
 	group.Add(len(rows))
-	for index, row := range rows {
-		start(row, func(err error) {
+	for index := range rows {
+		start(index, func(err error) {
 			results[index] = err
 			group.Done()
 		})
@@ -60,7 +62,9 @@ func (load *importer) sendChunk() {
 		}
 	}
 	var batch client.Batch
-	waitForResults := startCalls(rows, func(row client.Row, done func(error)) {
+	commitTimestamps := make([]client.Timestamp, len(rows))
+	waitForResults := startCalls(rows, func(index int, done func(error)) {
+		row := rows[index]
 		batch.Reset()
 		if batch.Put(row.Key, row.Value); !load.flags.overwritesRows {
 			batch.RequireAbsent(row.Key)
@@ -68,22 +72,40 @@ func (load *importer) sendChunk() {
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
 		}
-		load.cluster.WriteAsync(load.ctx, &batch, func(_ client.WriteResult, err error) { done(err) })
+		load.cluster.WriteAsync(load.ctx, &batch, func(result client.WriteResult, err error) {
+			commitTimestamps[index] = result.CommitTimestamp
+			done(err)
+		})
 	})
-	load.waitForChunk = func() (importCounts, error) {
+	load.waitForChunk = func() (_ importCounts, failure error) {
+		var written []client.Row
 		for index, result := range waitForResults() {
-			if err := load.countResult(rows[index], result, &counts); err != nil {
-				return importCounts{}, err
+			if result == nil {
+				written = append(written, client.Row{Key: rows[index].Key, Timestamp: commitTimestamps[index]})
 			}
+			failure = cmp.Or(failure, load.countResult(rows[index], result, &counts))
 		}
-		return counts, nil
+		if !load.flags.restoresPurged {
+			failure = cmp.Or(failure, load.journal.appendRows(written))
+		}
+		return counts, failure
 	}
+}
+
+// refreshReceipts lists the receipts, and applies the new ones to the imported rows. No chunk is in flight.
+func (load *importer) refreshReceipts(ctx context.Context) error {
+	if err := load.purges.listReceipts(ctx); err != nil {
+		return fmt.Errorf("list the purges since the export: %w", err)
+	}
+	return cmp.Or(load.removeOverlappedRows(ctx), load.purges.checkExpiry())
 }
 
 // removePurgedRows returns the rows that no receipt excludes, and counts the others.
 func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) ([]client.Row, error) {
-	if err := load.purges.refreshReceipts(load.ctx); err != nil {
-		return nil, err
+	if load.purges.areReceiptsDue() {
+		if err := load.refreshReceipts(load.ctx); err != nil {
+			return nil, err
+		}
 	}
 	byVerdict := map[purgeVerdict][]client.Row{}
 	for _, row := range rows {
@@ -98,7 +120,8 @@ func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) 
 	}
 	// A row that exists and is not overwritten needs no decision.
 	counts.ExistingCount += uint64(len(ambiguous))
-	waitForResults := startCalls(ambiguous, func(row client.Row, done func(error)) {
+	waitForResults := startCalls(ambiguous, func(index int, done func(error)) {
+		row := ambiguous[index]
 		load.cluster.GetAsync(load.ctx, row.Key, client.ReadOptions{}, func(result client.GetResult, err error) {
 			if err == nil && (!result.Found || load.flags.overwritesRows) {
 				err = load.purges.makeAmbiguityError(row)
@@ -133,6 +156,9 @@ func (load *importer) finishChunk() {
 	}
 	counts, err := load.waitForChunk()
 	load.waitForChunk, load.failure = nil, cmp.Or(load.failure, err)
+	if err != nil {
+		return
+	}
 	load.counts.ImportedCount += counts.ImportedCount
 	load.counts.ExistingCount += counts.ExistingCount
 	load.counts.PurgedCount += counts.PurgedCount

@@ -38,9 +38,15 @@ type purgeFilter struct {
 	span   keyspan.Span
 	// exportTimestamp is when the rows existed, on this cluster's timeline. It is zero if that is unknown.
 	exportTimestamp hlc.Timestamp
-	// foreignTimestamp is the time of an export by another cluster's clocks. It can exclude a row, but never admit one.
+	// foreignTimestamp is the time of an export by another cluster's clocks. It decides nothing, and only appears in errors.
 	foreignTimestamp hlc.Timestamp
-	receipts         listedReceipts
+	// startTimestamp is the cluster's time when the import began.
+	startTimestamp hlc.Timestamp
+	receipts       listedReceipts
+	// concurrentPurges cover the whole file, and may have committed after some of their rows were imported.
+	// knownPurgeIDs holds the IDs of all such purges, including those that the importer has removed from the list.
+	concurrentPurges []tombstone.Tombstone
+	knownPurgeIDs    map[string]bool
 }
 
 type listedReceipts struct {
@@ -63,12 +69,11 @@ func (filter *purgeFilter) getComparableTimestamp(row client.Row) hlc.Timestamp 
 }
 
 func (filter *purgeFilter) classifyRow(row client.Row) purgeVerdict {
-	index, exportTimestamp := filter.receipts.index, cmp.Or(filter.exportTimestamp, filter.foreignTimestamp)
-	if !index.IsCoveredAfter(row.Key, filter.getComparableTimestamp(row), filter.exportTimestamp) {
+	index, exportTimestamp := filter.receipts.index, filter.exportTimestamp
+	if !index.IsCoveredAfter(row.Key, filter.getComparableTimestamp(row), exportTimestamp) {
 		return notPurged
 	}
-	latestPossible := min(cmp.Or(row.Timestamp, hlc.MaxTimestamp), cmp.Or(exportTimestamp, hlc.MaxTimestamp))
-	if index.IsCoveredAfter(row.Key, latestPossible, exportTimestamp) {
+	if exportTimestamp != 0 && index.IsCoveredAfter(row.Key, min(cmp.Or(row.Timestamp, exportTimestamp), exportTimestamp), exportTimestamp) {
 		return purged
 	}
 	return possiblyPurged
@@ -88,13 +93,13 @@ func (filter *purgeFilter) makeAmbiguityError(row client.Row) error {
 		filter.app.formatData(row.Key), reason)
 }
 
-// refreshReceipts lists the receipts if they are due, and fails if any that matter have expired.
-func (filter *purgeFilter) refreshReceipts(ctx context.Context) error {
-	if time.Since(filter.receipts.refreshTime) >= max(receiptRefreshInterval, receiptRefreshRatio*filter.receipts.refreshDuration) {
-		if err := filter.listReceipts(ctx); err != nil {
-			return fmt.Errorf("list the purges since the export: %w", err)
-		}
-	}
+// areReceiptsDue reports whether the last listing is too old for the next chunk.
+func (filter *purgeFilter) areReceiptsDue() bool {
+	return time.Since(filter.receipts.refreshTime) >= max(receiptRefreshInterval, receiptRefreshRatio*filter.receipts.refreshDuration)
+}
+
+// checkExpiry fails if a receipt that matters may have expired before it was listed.
+func (filter *purgeFilter) checkExpiry() error {
 	if filter.exportTimestamp < filter.receipts.expiredThrough {
 		return newInputError("receipts have expired through %s, and the rows are not known to be newer, so purged rows cannot be recognized; "+
 			"pass --exported-at if the file was made later, or --restore-purged to load all rows", formatTime(uint64(filter.receipts.expiredThrough)))
@@ -110,7 +115,7 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 		}
 	}
 	receipts := &filter.receipts
-	isFirst, startTime := receipts.refreshTime.IsZero(), time.Now()
+	startTime := time.Now()
 	request := &pb.ListPurgesRequest{
 		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: true, CommittedAfter: uint64(filter.exportTimestamp),
 	}
@@ -119,14 +124,18 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		if isFirst { // Receipts that expire later are in the index by then.
-			receipts.expiredThrough = hlc.Timestamp(page.ExpiredThrough)
-		}
+		receipts.expiredThrough = max(receipts.expiredThrough, hlc.Timestamp(page.ExpiredThrough))
 		for _, purge := range page.Purges {
+			firstIndex := len(tombstones)
 			for _, span := range purge.Spans {
 				tombstones = append(tombstones, tombstone.Tombstone{
 					Span: span.GetKeySpan(), Cutoff: hlc.Timestamp(purge.Cutoff), Commit: hlc.Timestamp(purge.CommitTimestamp),
 				})
+			}
+			// An earlier cutoff, as of retention, counts from the import for the rows that are already written.
+			if hlc.Timestamp(purge.Cutoff) >= cmp.Or(filter.exportTimestamp, filter.startTimestamp) && !filter.knownPurgeIDs[purge.Id] {
+				filter.knownPurgeIDs[purge.Id] = true
+				filter.concurrentPurges = append(filter.concurrentPurges, tombstones[firstIndex:]...)
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 type fakeReceiptService struct {
 	pb.PurgesClient
 	published, unpublished []*pb.Purge
+	expiredThrough         hlc.Timestamp
 }
 
 func (service *fakeReceiptService) ListPurges(_ context.Context, request *pb.ListPurgesRequest,
@@ -25,7 +26,7 @@ func (service *fakeReceiptService) ListPurges(_ context.Context, request *pb.Lis
 	if request.WaitForReceipts {
 		service.published, service.unpublished = append(service.published, service.unpublished...), nil
 	}
-	response := &pb.ListPurgesResponse{}
+	response := &pb.ListPurgesResponse{ExpiredThrough: uint64(service.expiredThrough)}
 	for _, purge := range service.published {
 		if purge.CommitTimestamp > request.CommittedAfter {
 			response.Purges = append(response.Purges, purge)
@@ -42,9 +43,17 @@ func TestImportFindsAReceiptThatIsPublishedAfterLaterOnes(t *testing.T) {
 		return []*pb.Purge{{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey([]byte(key)))}, Cutoff: commit - 1, CommitTimestamp: commit}}
 	}
 	service := &fakeReceiptService{published: makeReceipts("a", time.Hour)}
-	filter := purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp}
+	filter := purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}}
 	require.NoError(t, filter.listReceipts(t.Context()))
 	service.unpublished = makeReceipts("b", time.Minute)
 	require.NoError(t, filter.listReceipts(t.Context()))
 	require.Equal(t, purged, filter.classifyRow(client.Row{Key: []byte("b"), Timestamp: exportTimestamp}))
+}
+
+func TestImportStopsIfReceiptsExpireWhileItRuns(t *testing.T) {
+	exportTimestamp, service := hlc.FromTime(time.Now()), &fakeReceiptService{}
+	load := &importer{purges: purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp}}
+	require.NoError(t, load.refreshReceipts(t.Context()))
+	service.expiredThrough = exportTimestamp.Add(time.Minute)
+	require.ErrorContains(t, load.refreshReceipts(t.Context()), "receipts have expired")
 }

@@ -34,7 +34,7 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		purge := target.runPurgeAndWait("--prefix", "a/")
 		// The clocks of the source are a century ahead.
 		ahead := writeTestFile(t, strings.ReplaceAll(readTestFile(t, path), `timestamp":"1`, `timestamp":"5`))
-		target.runWithInput("", "import", path)
+		require.Contains(t, target.requireExit(exitInvalidInput, "import", path).stderr, "only clocks can order the two")
 		require.Contains(t, target.requireExit(exitInvalidInput, "import", ahead).stderr, "only clocks can order the two")
 		require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](target, "import", ahead, "--exported-at", hourAgo))
 		require.Empty(t, target.readRows("scan", "--prefix", "a/"))
@@ -54,6 +54,19 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		require.Equal(t, importCounts{PurgedCount: 1}, runJSON[importCounts](target, "import", path, "--skip-purged"))
 		require.Contains(t, target.requireExit(exitInvalidInput, "import", path, "--exported-at", "2200-01-01T00:00:00Z").stderr, "at most")
 		require.Empty(t, target.readRows("scan", "--prefix", "b/"))
+	})
+
+	t.Run("a file with old timestamps and no header after a purge", func(t *testing.T) {
+		target.runPurgeAndWait("--prefix", "g/")
+		path := writeTestFile(t, `{"key": "g/1", "value": "1", "timestamp": "1520000000000000000"}`)
+		require.Contains(t, target.requireExit(exitInvalidInput, "import", path).stderr, "whether it is older than the purge")
+	})
+
+	t.Run("an export of an idle span after the target's purge", func(t *testing.T) {
+		source.requireExit(exitSuccess, "put", "h/1", "value")
+		purge := target.runPurgeAndWait("--prefix", "h/")
+		exported := runJSON[map[string]any](source, "export", "--prefix", "h/", filepath.Join(t.TempDir(), "export.jsonl"))
+		require.Greater(t, exported["read_timestamp"], fmt.Sprint(uint64(purge.CommitTimestamp)))
 	})
 
 	t.Run("retention after the export", func(t *testing.T) {

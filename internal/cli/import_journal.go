@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// importJournal records the key and commit timestamp of each imported row, in an unlinked temporary file.
+type importJournal struct {
+	file   *os.File
+	size   int64
+	chunks []journalChunk
+}
+
+// journalChunk locates the records of one chunk, and bounds their keys and timestamps.
+type journalChunk struct {
+	offset                     int64
+	length                     int
+	span                       keyspan.Span
+	minTimestamp, maxTimestamp hlc.Timestamp
+}
+
+// journalHeaderBytes precede each key: its timestamp, and its length.
+const journalHeaderBytes = 8 + 4
+
+func (app *app) createImportJournal() (*importJournal, error) {
+	file, err := os.CreateTemp("", "tidemark-import-")
+	if err != nil {
+		return nil, fmt.Errorf("create the import's journal in TMPDIR: %w", err)
+	}
+	app.cleanups = append(app.cleanups, func() { _ = file.Close() })
+	return &importJournal{file: file}, os.Remove(file.Name())
+}
+
+func (journal *importJournal) appendRows(rows []client.Row) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	chunk := journalChunk{offset: journal.size, minTimestamp: hlc.MaxTimestamp}
+	firstKey, lastKey := string(rows[0].Key), string(rows[0].Key)
+	var records []byte
+	for _, row := range rows {
+		records = binary.LittleEndian.AppendUint64(records, uint64(row.Timestamp))
+		records = append(binary.LittleEndian.AppendUint32(records, uint32(len(row.Key))), row.Key...)
+		firstKey, lastKey = min(firstKey, string(row.Key)), max(lastKey, string(row.Key))
+		chunk.minTimestamp, chunk.maxTimestamp = min(chunk.minTimestamp, row.Timestamp), max(chunk.maxTimestamp, row.Timestamp)
+	}
+	chunk.length, chunk.span = len(records), keyspan.Span{Start: []byte(firstKey), End: keyspan.GetSuccessor([]byte(lastKey))}
+	if _, err := journal.file.WriteAt(records, chunk.offset); err != nil {
+		return fmt.Errorf("write the import's journal: %w", err)
+	}
+	journal.chunks, journal.size = append(journal.chunks, chunk), journal.size+int64(chunk.length)
+	return nil
+}
+
+// findOverlappedRows returns the rows of chunk that were written between the cutoff and the commit of one of purges.
+func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []client.Row, err error) {
+	purges = slices.DeleteFunc(slices.Clone(purges), func(purge tombstone.Tombstone) bool {
+		return chunk.maxTimestamp <= purge.Cutoff || chunk.minTimestamp > purge.Commit || !purge.Span.Overlaps(chunk.span)
+	})
+	if len(purges) == 0 {
+		return nil, nil
+	}
+	records := make([]byte, chunk.length)
+	if _, err := journal.file.ReadAt(records, chunk.offset); err != nil {
+		return nil, fmt.Errorf("read the import's journal: %w", err)
+	}
+	for len(records) > 0 {
+		end := journalHeaderBytes + binary.LittleEndian.Uint32(records[8:])
+		row := client.Row{Key: records[journalHeaderBytes:end], Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records))}
+		if records = records[end:]; slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
+			return purge.Cutoff < row.Timestamp && row.Timestamp <= purge.Commit && purge.Span.ContainsKey(row.Key)
+		}) {
+			rows = append(rows, row)
+		}
+	}
+	return rows, nil
+}
+
+// removeOverlappedRows deletes the rows that the import wrote between the cutoff and the commit of a newly listed
+// purge. The shard could not know of that purge yet, and the rule lets such rows survive it.
+func (load *importer) removeOverlappedRows(ctx context.Context) error {
+	purges := load.purges.concurrentPurges
+	if len(purges) == 0 {
+		return nil
+	}
+	var ambiguityError error
+	for _, chunk := range load.journal.chunks {
+		rows, err := load.journal.findOverlappedRows(chunk, purges)
+		if err != nil {
+			return err
+		}
+		var batch client.Batch
+		waitForResults := startCalls(rows, func(index int, done func(error)) {
+			batch.Reset()
+			batch.Delete(rows[index].Key)
+			batch.RequireTimestamp(rows[index].Key, rows[index].Timestamp)
+			load.cluster.WriteAsync(ctx, &batch, func(_ client.WriteResult, err error) { done(err) })
+		})
+		for index, err := range waitForResults() {
+			if errors.Is(err, client.ErrPreconditionFailed) {
+				continue // Another write has replaced the row.
+			} else if err != nil {
+				return fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(rows[index].Key), err)
+			}
+			if load.failure == nil { // The counts omit a failed chunk.
+				load.counts.ImportedCount--
+				load.counts.PurgedCount++
+			}
+			if load.purges.exportTimestamp == 0 && !load.flags.skipsPurged && ambiguityError == nil {
+				ambiguityError = load.purges.makeAmbiguityError(rows[index])
+			}
+		}
+	}
+	load.purges.concurrentPurges = nil
+	return ambiguityError
+}
