@@ -40,35 +40,36 @@ func (directory *Directory) ConfirmNodeRecord(done func(*pb.Error)) {
 		done(nil)
 		return
 	}
-	directory.readOwnRecord(func(response *directorypb.ServiceResponse) { done(response.Error) })
+	directory.readOwnRecord(done)
 }
 
-func (directory *Directory) readOwnRecord(done func(*directorypb.ServiceResponse)) {
+// readOwnRecord reads the node's record, and then makes one attempt to set hasCurrentCatalog.
+func (directory *Directory) readOwnRecord(done func(*pb.Error)) {
+	directory.admission.isReading = true
 	request := &directorypb.ServiceRequest{ReadNodeId: uint32(directory.options.NodeID)}
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
 		directory.admission.confirmed = cmp.Or(response.Node, directory.admission.confirmed)
 		directory.observeOwnRecord(response.Node)
-		done(response)
+		if response.Error == nil {
+			directory.confirmCatalog(response.RecordSequence)
+		} else {
+			directory.admission.isReading = false
+		}
+		done(response.Error)
 	})
 }
 
-// confirmCatalog makes one attempt to set hasCurrentCatalog. The catalog then proves the removals that the disk may have
-// forgotten. It is saved first, because a replica of the directory shard is admitted by the cache alone.
-func (directory *Directory) confirmCatalog() {
+// confirmCatalog fetches and saves the records up to sequence. They prove the removals that the disk may have
+// forgotten. The save comes first, because a voter of the directory shard is admitted by the cache alone.
+func (directory *Directory) confirmCatalog(sequence uint64) {
 	admission := &directory.admission
-	admission.isReading = true
-	finish := func(isCurrent bool) { admission.isReading, admission.hasCurrentCatalog = false, isCurrent }
-	directory.readOwnRecord(func(response *directorypb.ServiceResponse) {
-		if response.Error != nil {
-			finish(false)
+	directory.Sync(func(*pb.Error) {
+		if directory.sequence < sequence {
+			admission.isReading = false
 			return
 		}
-		directory.Sync(func(*pb.Error) {
-			if directory.sequence < response.RecordSequence {
-				finish(false)
-				return
-			}
-			directory.cacheFile.save(func(err error) { finish(err == nil) })
+		directory.cacheFile.save(func(err error) {
+			admission.isReading, admission.hasCurrentCatalog = false, admission.hasCurrentCatalog || err == nil
 		})
 	})
 }
@@ -86,7 +87,7 @@ func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.Re
 	case admission.hasCurrentCatalog:
 		return nil
 	case !admission.isReading:
-		directory.confirmCatalog()
+		directory.readOwnRecord(func(*pb.Error) {})
 	}
 	return errors.New("the node first confirms its state with the directory")
 }
