@@ -44,18 +44,29 @@ func locateCacheFile(fileSystem env.FS, dataDirectory string) statefile.File {
 	return statefile.File{FS: fileSystem, Path: filepath.Join(dataDirectory, cacheFileName), Magic: "TMDC", Version: 1}
 }
 
-// HasPeers reports whether seed, which may be nil, or the cache in dataDirectory names a node other
-// than self. It blocks on I/O.
+// HasPeers reports whether each shard of self has a voter on another node that is expected to run. A learner may
+// be empty. Without a cache in dataDirectory, it goes by the directory shard in seed, which may be nil. It blocks on I/O.
 func HasPeers(fileSystem env.FS, dataDirectory string, self identity.NodeID, seed *Seed) (bool, error) {
 	var cached directorypb.CacheFile
 	err := locateCacheFile(fileSystem, dataDirectory).ReadMessage(&cached)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, statefile.ErrDamaged) {
 		return false, err
 	}
-	return slices.ContainsFunc(seed.GetAddresses(), func(address *pb.NodeAddress) bool { return identity.NodeID(address.NodeId) != self }) ||
-		slices.ContainsFunc(cached.Records, func(record *directorypb.Record) bool {
-			return record.Node != nil && identity.NodeID(record.Node.Id) != self
-		}), nil
+	records := newCatalog()
+	for _, record := range cached.Records {
+		records.put(record)
+	}
+	hasOtherVoter := func(descriptor *pb.ShardDescriptor) bool {
+		return slices.ContainsFunc(descriptor.GetReplicas(), func(member *pb.ReplicaDescriptor) bool {
+			return member.GetNode() != self && member.IsVoter() && !IsRemoved(records.getNode(member.GetNode()))
+		})
+	}
+	if len(records.shardIDs) == 0 {
+		return hasOtherVoter(seed.GetRoute().GetShard()), nil
+	}
+	return !slices.ContainsFunc(records.shardIDs, func(id identity.ShardID) bool {
+		return records.getShard(id).FindReplica(self) != nil && !hasOtherVoter(records.getShard(id))
+	}), nil
 }
 
 // read returns nil if the file does not exist. That of another cluster counts as damaged: its descriptors would remove replicas.

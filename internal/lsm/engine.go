@@ -45,6 +45,10 @@ type Options struct {
 	// Directory belongs to the engine alone. Open creates it.
 	Directory       string
 	BlockCacheBytes int64
+	// Ownership says whose manifest Open accepts. The manifest names each table by its random ID.
+	Ownership identity.Ownership
+	// MustExist makes a directory without a manifest corrupt, even if it has no table.
+	MustExist bool
 	// ScanCacheBytes bounds the deletion vectors, empty intervals and span summaries of all trees.
 	ScanCacheBytes int64
 	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
@@ -129,7 +133,7 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	}
 	var records []*manifestpb.Checkpoint
 	var err error
-	if engine.manifest, records, err = manifest.Open(options.FS, options.Directory); err != nil {
+	if engine.manifest, records, err = manifest.Open(options.FS, options.Directory, options.Ownership); err != nil {
 		return nil, nil, err
 	}
 	engine.manifest.SetMetadataInspector(options.InspectMetadata)
@@ -196,8 +200,8 @@ func (engine *Engine) listFiles() error {
 			engine.files.addRecoveredFile(number, 0)
 		}
 	}
-	if len(engine.files.files) > 0 && !slices.Contains(names, manifest.FileName) {
-		return fmt.Errorf("%w: directory %s has tables but no %s", ErrCorruption, engine.options.Directory, manifest.FileName)
+	if (engine.options.MustExist || len(engine.files.files) > 0) && !slices.Contains(names, manifest.FileName) {
+		return fmt.Errorf("%w: directory %s has no %s", ErrCorruption, engine.options.Directory, manifest.FileName)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -38,7 +39,10 @@ func (position framePosition) skipFrame(frame []byte) framePosition {
 }
 
 func encodeFrame(changes []*manifestpb.Change, position framePosition) ([]byte, error) {
-	edit := manifestpb.Edit{Changes: changes}
+	return encodeEdit(&manifestpb.Edit{Changes: changes}, position)
+}
+
+func encodeEdit(edit *manifestpb.Edit, position framePosition) ([]byte, error) {
 	frame := make([]byte, frameHeaderBytes+edit.SizeVT())
 	payload := frame[frameHeaderBytes:]
 	if _, err := edit.MarshalToSizedBufferVT(payload); err != nil {
@@ -71,8 +75,8 @@ func getFrameAt(data []byte, position framePosition) ([]byte, bool) {
 }
 
 // decodeFile returns the checkpoints in the contents of a manifest file, ordered by shard ID, and
-// fills removals. It ignores a damaged last frame, which is a commit that a crash interrupted.
-func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, error) {
+// fills removals and owner. It ignores a damaged last frame, which is a commit that a crash interrupted.
+func decodeFile(data []byte, removals removalSet, owner *identity.Owner) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
 	var position framePosition
 	var segments segmentList
@@ -87,7 +91,7 @@ func decodeFile(data []byte, removals removalSet) ([]*manifestpb.Checkpoint, err
 		if !isIntact {
 			break
 		}
-		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &segments); err != nil {
+		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &segments, owner); err != nil {
 			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
 			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", position.offset, err)
 		}
@@ -135,10 +139,13 @@ func (set checkpointSet) listCheckpoints() []*manifestpb.Checkpoint {
 	return checkpoints
 }
 
-func (set checkpointSet) applyPayload(payload []byte, removals removalSet, segments *segmentList) error {
+func (set checkpointSet) applyPayload(payload []byte, removals removalSet, segments *segmentList, owner *identity.Owner) error {
 	var edit manifestpb.Edit
 	if err := edit.UnmarshalVT(payload); err != nil {
 		return err
+	}
+	if edit.NodeId != 0 {
+		*owner = identity.Owner{ClusterID: identity.ClusterID(edit.ClusterId), NodeID: identity.NodeID(edit.NodeId)}
 	}
 	for _, change := range edit.Changes {
 		if err := segments.resolveReferences(change.GetCheckpoint()); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -36,6 +37,7 @@ var ErrFailed = errors.New("manifest has failed")
 type Manifest struct {
 	fs        env.FS
 	directory string
+	owner     identity.Owner
 	inspector MetadataInspector
 
 	// fileMutex is held during I/O. It guards the fields below, and is taken before stateMutex.
@@ -64,13 +66,20 @@ type commitGroup struct {
 
 // Open reads the manifest in directory, or creates an empty one, and returns its checkpoints
 // in shard ID order. They are durable on return, and must not be modified.
-func Open(fileSystem env.FS, directory string) (*Manifest, []*manifestpb.Checkpoint, error) {
-	removals := removalSet{}
-	checkpoints, err := readFile(fileSystem, filepath.Join(directory, FileName), removals)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*Manifest, []*manifestpb.Checkpoint, error) {
+	removals, path := removalSet{}, filepath.Join(directory, FileName)
+	checkpoints, owner, err := readFile(fileSystem, path, removals)
+	if err == nil {
+		if err := ownership.CheckOwner(owner); err != nil {
+			return nil, nil, fmt.Errorf("refuse %s: %w", path, err)
+		}
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, err
 	}
-	manifest := &Manifest{fs: fileSystem, directory: directory, checkpoints: checkpointSet{}, removals: removals, referenceCounts: map[table.Number]int{}}
+	manifest := &Manifest{
+		fs: fileSystem, directory: directory, owner: ownership.Owner,
+		checkpoints: checkpointSet{}, removals: removals, referenceCounts: map[table.Number]int{},
+	}
 	for _, checkpoint := range checkpoints {
 		manifest.checkpoints[checkpoint.ShardId] = checkpoint
 		manifest.countReferences(checkpoint, 1)
@@ -84,24 +93,26 @@ func Open(fileSystem env.FS, directory string) (*Manifest, []*manifestpb.Checkpo
 
 // ReadFile returns the checkpoints in the manifest at path without modifying it.
 func ReadFile(fileSystem env.FS, path string) ([]*manifestpb.Checkpoint, error) {
-	return readFile(fileSystem, path, removalSet{})
+	checkpoints, _, err := readFile(fileSystem, path, removalSet{})
+	return checkpoints, err
 }
 
-func readFile(fileSystem env.FS, path string, removals removalSet) ([]*manifestpb.Checkpoint, error) {
+func readFile(fileSystem env.FS, path string, removals removalSet) (_ []*manifestpb.Checkpoint, owner identity.Owner, _ error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("open manifest: %w", err)
+		return nil, owner, fmt.Errorf("open manifest: %w", err)
 	}
 	defer func() { _ = file.Close() }()
 	size, err := file.GetSize()
 	if err != nil {
-		return nil, fmt.Errorf("read manifest: %w", err)
+		return nil, owner, fmt.Errorf("read manifest: %w", err)
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(file, 0, size), data); err != nil {
-		return nil, fmt.Errorf("read manifest: %w", err)
+		return nil, owner, fmt.Errorf("read manifest: %w", err)
 	}
-	return decodeFile(data, removals)
+	checkpoints, err := decodeFile(data, removals, &owner)
+	return checkpoints, owner, err
 }
 
 // Commit applies changes atomically and durably, and retains them. After an error that does not
@@ -214,7 +225,8 @@ func (manifest *Manifest) rewriteFile() error {
 		changes = append(changes, &manifestpb.Change{Kind: manifestpb.ChangeKind_CHANGE_KIND_REPLACE, Checkpoint: checkpoint})
 	}
 	changes, segments := segmentNumbers{}.encodeReferences(changes)
-	frame, err := encodeFrame(changes, framePosition{})
+	edit := &manifestpb.Edit{Changes: changes, ClusterId: uint64(manifest.owner.ClusterID), NodeId: uint32(manifest.owner.NodeID)}
+	frame, err := encodeEdit(edit, framePosition{})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/manifest/manifestpb"
 	"github.com/wilvane/tidemark/internal/table"
 	"github.com/wilvane/tidemark/internal/watermark"
@@ -20,7 +21,7 @@ const testPath = "/" + FileName
 
 func openTestManifest(t testing.TB) (*Manifest, *memfs.FS) {
 	fileSystem := memfs.New(rand.New(rand.NewPCG(1, 1)))
-	manifest, checkpoints, err := Open(fileSystem, "/")
+	manifest, checkpoints, err := Open(fileSystem, "/", identity.Ownership{})
 	require.NoError(t, err)
 	require.Empty(t, checkpoints)
 	return manifest, fileSystem
@@ -48,7 +49,7 @@ func TestConcurrentCommitsAreDurableAndTheFileIsBounded(t *testing.T) {
 	require.NoError(t, group.Wait())
 	require.Less(t, len(fileSystem.ReadFile(testPath)), 2*minRewriteBytes)
 	fileSystem.Crash()
-	_, checkpoints, err := Open(fileSystem, "/")
+	_, checkpoints, err := Open(fileSystem, "/", identity.Ownership{})
 	require.NoError(t, err)
 	require.Len(t, checkpoints, 8)
 	for _, checkpoint := range checkpoints {
@@ -90,10 +91,10 @@ func TestOnlyAnUnsealedLastFrameMayBeTorn(t *testing.T) {
 	for offset := range int(manifest.end.offset) {
 		data := fileSystem.ReadFile(testPath)
 		data[offset] ^= 0x10
-		_, err := decodeFile(data, removalSet{})
+		_, err := decodeFile(data, removalSet{}, &identity.Owner{})
 		require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
 		if offset >= lastFrameOffset {
-			checkpoints, err := decodeFile(data[:manifest.end.offset], removalSet{})
+			checkpoints, err := decodeFile(data[:manifest.end.offset], removalSet{}, &identity.Owner{})
 			require.NoError(t, err)
 			require.Len(t, checkpoints, 1)
 			require.Equal(t, "first", string(checkpoints[0].Metadata))
@@ -114,7 +115,7 @@ func TestFrameOfAnEarlierFileIsNotApplied(t *testing.T) {
 	}
 	require.Len(t, contents[1], len(contents[0]))
 	copy(contents[1][frameOffset:], contents[0][frameOffset:])
-	_, err := decodeFile(contents[1], removalSet{})
+	_, err := decodeFile(contents[1], removalSet{}, &identity.Owner{})
 	require.ErrorIs(t, err, table.ErrCorruption)
 }
 
@@ -132,7 +133,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	frame[4]++
 	binary.LittleEndian.PutUint32(frame[28:], crc32.Checksum(frame[:28], checksumTable))
-	_, err = decodeFile(frame, removalSet{})
+	_, err = decodeFile(frame, removalSet{}, &identity.Owner{})
 	require.ErrorContains(t, err, "format version 3 is not supported")
 }
 
@@ -142,9 +143,9 @@ func FuzzDecode(f *testing.F) {
 	f.Add(frame)
 	f.Add(frame[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkpoints, _ := decodeFile(data, removalSet{})
+		checkpoints, _ := decodeFile(data, removalSet{}, &identity.Owner{})
 		// The payload decoder gets the input too, as if its checksum had matched.
-		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}, new(segmentList)) == nil {
+		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}, new(segmentList), &identity.Owner{}) == nil {
 			checkpoints = append(checkpoints, set.listCheckpoints()...)
 		}
 		for _, checkpoint := range checkpoints {

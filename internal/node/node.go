@@ -40,6 +40,8 @@ type Config struct {
 	Seed          *directory.Seed
 	Address, Zone string
 	DataDirectory string
+	// IsInitialized is set once a Start has succeeded. The node's tables and log must then exist.
+	IsInitialized bool
 
 	// MemoryBytes is divided into the store's budgets, unless Budgets is set.
 	MemoryBytes int64
@@ -131,6 +133,7 @@ func Start(config Config) (*Node, error) {
 
 func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
+		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
 		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,

@@ -19,8 +19,10 @@ import (
 // The layout is specified in docs/formats/log.md.
 const (
 	segmentMagic       = "TDMKRLOG"
-	formatVersion      = 1
-	segmentHeaderBytes = 64
+	formatVersion      = 2
+	segmentHeaderBytes = 76
+	// unownedHeaderBytes is the size of a header of version 1, which lacks the owner.
+	unownedHeaderBytes = 64
 	batchHeaderBytes   = 36
 	segmentSuffix      = ".log"
 	spareSuffix        = ".spare"
@@ -59,6 +61,7 @@ type SegmentHeader struct {
 	Lineage, ParentLineage uint64
 	FirstSequence          uint64
 	CreationTime           hlc.Timestamp
+	Owner                  identity.Owner
 }
 
 func (header SegmentHeader) appendEncoded(buffer []byte) []byte {
@@ -66,21 +69,34 @@ func (header SegmentHeader) appendEncoded(buffer []byte) []byte {
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, segmentMagic...), formatVersion)
 	for _, field := range [...]uint64{
 		header.Number, header.Salt, header.Lineage, header.ParentLineage, header.FirstSequence, uint64(header.CreationTime),
+		uint64(header.Owner.ClusterID),
 	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
+	buffer = binary.LittleEndian.AppendUint32(buffer, uint32(header.Owner.NodeID))
 	return binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[start:]))
 }
 
-func decodeSegmentHeader(data []byte) (SegmentHeader, error) {
-	if len(data) < segmentHeaderBytes || string(data[:8]) != segmentMagic || !hasValidChecksum(data[:segmentHeaderBytes]) {
-		return SegmentHeader{}, fmt.Errorf("%w: invalid segment header", ErrCorruption)
+// decodeSegmentHeader returns the header at the start of data, and its size.
+func decodeSegmentHeader(data []byte) (header SegmentHeader, size int, _ error) {
+	hasHeader := func(size int) bool {
+		return len(data) >= size && string(data[:8]) == segmentMagic && hasValidChecksum(data[:size])
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
-		return SegmentHeader{}, fmt.Errorf("unsupported format version %d: this release reads version %d", version, formatVersion)
+	if size = segmentHeaderBytes; hasHeader(unownedHeaderBytes) && binary.LittleEndian.Uint32(data[8:]) != formatVersion {
+		size = unownedHeaderBytes
+	} else if !hasHeader(size) {
+		return header, 0, fmt.Errorf("%w: invalid segment header", ErrCorruption)
+	}
+	version := binary.LittleEndian.Uint32(data[8:])
+	if version != 1 && version != formatVersion {
+		return header, 0, fmt.Errorf("unsupported format version %d: this release reads versions 1 to %d", version, formatVersion)
 	}
 	getField := func(index int) uint64 { return binary.LittleEndian.Uint64(data[12+8*index:]) }
-	return SegmentHeader{getField(0), getField(1), getField(2), getField(3), getField(4), hlc.Timestamp(getField(5))}, nil
+	header = SegmentHeader{getField(0), getField(1), getField(2), getField(3), getField(4), hlc.Timestamp(getField(5)), identity.Owner{}}
+	if version == formatVersion {
+		header.Owner = identity.Owner{ClusterID: identity.ClusterID(getField(6)), NodeID: identity.NodeID(binary.LittleEndian.Uint32(data[68:]))}
+	}
+	return header, size, nil
 }
 
 // batchHeader precedes the records of one write.

@@ -38,6 +38,8 @@ type Options struct {
 	Random  *rand.Rand
 	// OnFailure runs on the loop, once, after an I/O error or a corrupt read. No Sync completes afterwards.
 	OnFailure func(error)
+	// Ownership says whose segments Open accepts.
+	Ownership identity.Ownership
 	// MustExist makes a directory without segments a loss.
 	MustExist bool
 	// OnDataLoss, if not nil, runs in Open when synced batches are known to be missing, before any

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"path"
 	"slices"
+
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // maxSegmentBytes keeps offsets within 32 bits.
@@ -30,6 +32,9 @@ func (log *Log) recoverFiles() error {
 	}
 	summary, err := Scan(log.options.FS, log.options.Directory, log.replayRecord)
 	if err != nil {
+		return err
+	}
+	if err := log.checkOwners(summary); err != nil {
 		return err
 	}
 	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
@@ -91,8 +96,22 @@ func (log *Log) getOrAddSegment(number uint64) *segment {
 	return log.getSegment(number)
 }
 
-// findDataLoss returns the proof that synced batches are missing, or nil. A witness of another
-// lineage is no proof: the directory may have run on another machine since.
+// checkOwners refuses a segment of another node. Segments of an earlier release can only precede those that name the owner.
+func (log *Log) checkOwners(summary *Summary) error {
+	hasOwnedSegment := false
+	for index, segment := range summary.Segments {
+		ownership := log.options.Ownership
+		ownership.IsRequired = hasOwnedSegment || ownership.IsRequired && index == len(summary.Segments)-1
+		if err := ownership.CheckOwner(segment.Owner); err != nil {
+			return fmt.Errorf("refuse %s: %w", formatFileName(segment.Number, segmentSuffix), err)
+		}
+		hasOwnedSegment = segment.Owner != identity.Owner{}
+	}
+	return nil
+}
+
+// findDataLoss returns the proof that synced batches are missing, or nil. Sequences continue across
+// lineages, so a directory that has run on another machine since the witness's last batch is beyond it.
 func (log *Log) findDataLoss(summary *Summary) error {
 	switch count := len(summary.Segments); {
 	case summary.Corruption != nil:
@@ -100,7 +119,7 @@ func (log *Log) findDataLoss(summary *Summary) error {
 	case count == 0 && log.options.MustExist:
 		return fmt.Errorf("directory %s has no log segment", log.options.Directory)
 	case count > 0 && log.options.Witness != nil:
-		if lineage, sequence := log.options.Witness.Load(); lineage == summary.Segments[count-1].Lineage && sequence > summary.getLastSequence() {
+		if _, sequence := log.options.Witness.Load(); sequence > summary.getLastSequence() {
 			return fmt.Errorf("the log ends with batch %d, but batch %d was synced", summary.getLastSequence(), sequence)
 		}
 	}

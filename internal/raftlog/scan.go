@@ -98,7 +98,7 @@ func readFile(fileSystem env.FS, name string, buffer []byte) (data []byte, err e
 
 // scanSegment visits the valid batches of a segment, and adds it to the summary if it has any.
 func (summary *Summary) scanSegment(number uint64, data []byte, visit func(uint64, *Record)) error {
-	header, err := decodeSegmentHeader(data)
+	header, offset, err := decodeSegmentHeader(data)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (summary *Summary) scanSegment(number uint64, data []byte, visit func(uint6
 		}
 	}
 	segment := SegmentSummary{SegmentHeader: header, FileBytes: int64(len(data)), LowestTimestamp: hlc.MaxTimestamp}
-	offset, record := segmentHeaderBytes, &Record{}
+	record := &Record{}
 	for {
 		batch, payload, isValid := decodeBatch(data[offset:], header.Salt, header.FirstSequence+segment.BatchCount)
 		if !isValid {

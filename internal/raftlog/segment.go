@@ -86,7 +86,7 @@ func (log *Log) startSegment(number uint64, spare *segment) *batch {
 	next := &segment{
 		header: SegmentHeader{
 			Number: number, Salt: log.options.Random.Uint64(), Lineage: log.lineage, ParentLineage: log.parentLineage,
-			FirstSequence: log.lastSequence + 1, CreationTime: hlc.FromTime(log.options.Loop.GetWallTime()),
+			FirstSequence: log.lastSequence + 1, CreationTime: hlc.FromTime(log.options.Loop.GetWallTime()), Owner: log.options.Ownership.Owner,
 		},
 		creationTime: log.options.Loop.GetMonotonicTime(),
 		own:          noContents,

@@ -1,8 +1,10 @@
 package raftlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +18,11 @@ import (
 
 // WitnessDirectory is the tmpfs that holds the witnesses of a machine's nodes.
 const WitnessDirectory = "/dev/shm"
+
+const (
+	bootIDPath    = "/proc/sys/kernel/random/boot_id"
+	positionBytes = int(unsafe.Sizeof(MemoryWitness{}))
+)
 
 // ErrWitnessNotInMemory refuses a witness on a disk, where a power loss or a restore could give it an old position.
 var ErrWitnessNotInMemory = errors.New("the file system is not a tmpfs")
@@ -67,18 +74,36 @@ func mapWitnessFile(path string) (mapped witnessFile, err error) {
 	if owner := mapped.info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
 		return mapped, fmt.Errorf("owned by user %d, expected %d", owner, os.Geteuid())
 	}
-	const size = unsafe.Sizeof(MemoryWitness{})
-	if mapped.info.Size() < int64(size) {
-		// A write allocates the page now; on a full tmpfs, a store to a hole would raise SIGBUS.
-		if _, err := file.Write(make([]byte, size)); err != nil {
-			return mapped, err
-		}
+	if err := bindToBoot(file); err != nil {
+		return mapped, err
 	}
-	if mapped.mapping, err = unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
+	if mapped.mapping, err = unix.Mmap(int(file.Fd()), 0, positionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 		return mapped, err
 	}
 	mapped.MemoryWitness = (*MemoryWitness)(unsafe.Pointer(&mapped.mapping[0]))
 	return mapped, nil
+}
+
+// bindToBoot stores the kernel's boot ID after the position, and clears the position of another boot. A tmpfs
+// that was restored with the disk would otherwise pass an old copy as complete. A file of an earlier release has no boot ID.
+func bindToBoot(file *os.File) error {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return err
+	}
+	stored, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	position := make([]byte, positionBytes)
+	if len(stored) == positionBytes || len(stored) > positionBytes && bytes.Equal(stored[positionBytes:], bootID) {
+		copy(position, stored)
+	}
+	// A write also allocates the page; on a full tmpfs, a store to a hole would raise SIGBUS.
+	if expected := append(position, bootID...); !bytes.Equal(stored, expected) {
+		_, err = file.WriteAt(expected, 0)
+	}
+	return err
 }
 
 // Load implements Witness.

@@ -229,9 +229,6 @@ func (server *Server) failNode(cause error) {
 // startNode recovers the node from its files. The loop does not run yet.
 func (server *Server) startNode(ctx context.Context, peerListener net.Listener) (err error) {
 	config, stored := &server.config, *server.identity.Load()
-	if err := stored.claimStorageDirectories(config.DataDirectory); err != nil {
-		return err
-	}
 	if server.loop, err = osenv.NewLoop(); err != nil {
 		return err
 	}
@@ -269,7 +266,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 		History:     config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		OnFailure: server.failNode,
+		OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
 	}
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}

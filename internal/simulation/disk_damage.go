@@ -16,7 +16,9 @@ import (
 const maxDamagedCount = 2
 
 func (fault Fault) damagesDisk() bool {
-	return slices.Contains([]Fault{FaultCorruption, FaultOldDisk, FaultOldFiles, FaultMovedDisk, FaultEmptyDisk, FaultDamagedFile}, fault)
+	return slices.Contains([]Fault{
+		FaultCorruption, FaultOldDisk, FaultOldFiles, FaultMovedDisk, FaultEmptyDisk, FaultDamagedFile, FaultEmptyVolume, FaultForgottenRemoval,
+	}, fault)
 }
 
 // wasDamaged reports whether the disk of node id has ever been damaged.

@@ -29,6 +29,7 @@ var profiles = []profile{
 	{"lagging-splits", 5, configureLaggingSplits},
 	{"paused-leaders", 1, configurePausedLeaders},
 	{"damage", 6, configureDamage},
+	{"forgotten-removals", 1, configureForgottenRemovals},
 	{"io-errors", 6, configureIOErrors},
 	{"clocks", 5, configureClocks},
 	{"commits", 4, configureCommits},
@@ -186,6 +187,13 @@ func configurePausedLeaders(drawn *parameters, random *rand.Rand) {
 func configureDamage(drawn *parameters, random *rand.Rand) {
 	configureDenseFaults(drawn, random)
 	drawn.addFaults(drawElement(random, slices.DeleteFunc(ListFaults(), func(fault Fault) bool { return !fault.damagesDisk() })...))
+}
+
+// configureForgottenRemovals leaves enough time for a move, a repair and a stale voter's snapshot.
+func configureForgottenRemovals(drawn *parameters, random *rand.Rand) {
+	drawn.drawIntervals(random, 5*time.Second, 6*time.Second)
+	drawn.faults, drawn.faultInterval, drawn.actions = []Fault{FaultForgottenRemoval}, 2*time.Second, nil
+	drawn.machineCount, drawn.warmUpDuration = drawElement(random, 6, 7), time.Second
 }
 
 func configureIOErrors(drawn *parameters, random *rand.Rand) {

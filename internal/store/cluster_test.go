@@ -44,6 +44,7 @@ type testNode struct {
 	process    *simenv.Process
 	liveness   *liveness.Monitor
 	store      *Store
+	clusterID  identity.ClusterID
 	isAlone    bool
 	// copyEndTime is when the node last finished a simulated copy of a large entry.
 	copyEndTime time.Duration
@@ -90,7 +91,8 @@ func (cluster *testCluster) tryStartNode(node *testNode, initialShards ...*pb.Sh
 		GetSyncDelay: func() time.Duration { return opened.GetSyncDelay() }})
 	routes := routing.NewCache()
 	opened, err := Open(Options{
-		Routes: routes,
+		Routes:    routes,
+		ClusterID: node.clusterID, IsInitialized: initialShards == nil && node.process != nil,
 		NodeID: node.id, DataDirectory: "/data", InitialShards: initialShards, Budgets: DivideMemory(cluster.memoryBytes),
 		History: cmp.Or(cluster.history, 10*time.Second), ErasureDeadline: cmp.Or(cluster.erasureDeadline, 30*time.Second),
 		Loop: process, Executor: process, FS: node.fileSystem, Clock: clock, Transport: network, Liveness: monitor,

@@ -177,13 +177,13 @@ func (store *Store) saveLossRecord() {
 	})
 }
 
-// openEngine opens the tables. If their manifest is corrupt it discards them, and the node's
+// openEngine opens the tables. If their manifest is corrupt or missing it discards them, and the node's
 // replicas are created again by snapshots.
-func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
+func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {
 	options := store.options
 	engineOptions := lsm.Options{
-		InspectMetadata: shard.InspectMetadata,
-		FS:              reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
+		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized,
+		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
@@ -191,7 +191,7 @@ func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 		return recovered, err
 	}
 	if hasPeers, peerErr := options.HasPeers(); peerErr != nil || !hasPeers {
-		return nil, errors.Join(fmt.Errorf("%w; node %d knows no peer to copy its data from", err, options.NodeID), peerErr)
+		return nil, errors.Join(fmt.Errorf("%w; node %d keeps its files, because it knows no peer to copy one of its shards from", err, options.NodeID), peerErr)
 	}
 	if err := store.recordNodeLoss(err); err != nil {
 		return nil, err
@@ -199,6 +199,7 @@ func (store *Store) openEngine() (recovered []lsm.Recovered, err error) {
 	if err := lsm.RemoveFiles(engineOptions); err != nil {
 		return nil, err
 	}
+	engineOptions.MustExist = false
 	store.engine, recovered, err = lsm.Open(engineOptions)
 	return recovered, err
 }

@@ -47,6 +47,7 @@ var damages = map[string]func(*testNode){
 	"missing log":                 removeFiles(".log"),
 	"missing manifest":            removeFiles("MANIFEST"),
 	"missing manifest and tables": removeFiles("MANIFEST", ".table"),
+	"replaced volumes":            removeFiles("MANIFEST", ".table", ".log"),
 }
 
 // acknowledgeOnThreeNodes overwrites "first" on the nodes that it returns, and kills all five.

@@ -35,8 +35,11 @@ type Responder = replica.Responder
 
 // Options configures a Store.
 type Options struct {
+	ClusterID     identity.ClusterID
 	NodeID        identity.NodeID
 	DataDirectory string
+	// IsInitialized is set once an Open has succeeded. A missing manifest or log is then a loss.
+	IsInitialized bool
 	// InitialShards are created if the data directory has never held a replica.
 	InitialShards []*pb.ShardDescriptor
 	Budgets       Budgets
@@ -61,7 +64,7 @@ type Options struct {
 	Routes, DirectoryRoutes *routing.Cache
 	// OnFailure reports an error after which the node must stop, such as a failed fsync.
 	OnFailure func(error)
-	// HasPeers reports whether the cluster has another node. Without one, Open discards no table.
+	// HasPeers reports whether other nodes hold every shard of this one. Otherwise Open discards no table.
 	HasPeers func() (bool, error)
 }
 
@@ -128,10 +131,14 @@ func Open(options Options) (*Store, error) {
 		shardsByID: make(map[identity.ShardID]*localShard),
 		incoming:   make(map[identity.ShardID]*incomingSnapshot),
 	}
+	ownership, unmarkedPaths, err := options.checkStorageDirectories()
+	if err != nil {
+		return nil, err
+	}
 	if err := store.loss.loadFile(options.FS, options.DataDirectory); err != nil {
 		return nil, err
 	}
-	recovered, err := store.openEngine()
+	recovered, err := store.openEngine(ownership)
 	if err != nil {
 		return nil, err
 	}
@@ -139,10 +146,13 @@ func Open(options Options) (*Store, error) {
 		FS: options.FS, Directory: filepath.Join(options.DataDirectory, logDirectoryName), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
-		MustExist: len(recovered) > 0, OnDataLoss: store.recordNodeLoss,
+		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordNodeLoss,
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
+	}
+	if err := writeOwnerFiles(options.FS, unmarkedPaths); err != nil {
+		return nil, errors.Join(err, store.Close())
 	}
 	store.pageCache = shard.NewPageCache(options.Budgets.PageCacheBytes)
 	store.host = replica.NewHost(replica.HostOptions{

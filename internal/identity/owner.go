@@ -1,0 +1,29 @@
+package identity
+
+import "fmt"
+
+// Owner names the node that wrote a file. It is zero in the files of a data directory below format version 3.
+type Owner struct {
+	ClusterID ClusterID
+	NodeID    NodeID
+}
+
+// Ownership says whose files a node accepts. Shard IDs, replica IDs and terms repeat in every
+// cluster, so the files of another node would pass every other check.
+type Ownership struct {
+	Owner
+	// IsRequired refuses a file that names no owner. It is set once the node has written its own.
+	IsRequired bool
+}
+
+// CheckOwner returns an error unless the node may use a file that names actual.
+func (expected Ownership) CheckOwner(actual Owner) error {
+	switch {
+	case actual == expected.Owner, actual == Owner{} && !expected.IsRequired:
+		return nil
+	case actual == Owner{}:
+		return fmt.Errorf("it is from an earlier release and names no owner, expected node %d of cluster %d", expected.NodeID, expected.ClusterID)
+	}
+	return fmt.Errorf("it belongs to node %d of cluster %d, expected node %d of cluster %d",
+		actual.NodeID, actual.ClusterID, expected.NodeID, expected.ClusterID)
+}

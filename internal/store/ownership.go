@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/manifest"
+)
+
+// The tables and the log may be on volumes of their own, which can be missing or mounted at the wrong path.
+// The name of a file in each directory records its owner. The file is not empty once the manifest and the
+// log's last segment name that owner too.
+const ownerFilePrefix = "OWNER-"
+
+// ErrMissingVolume matches the error of Open for an initialized node whose tables or log are absent. No file has changed.
+var ErrMissingVolume = errors.New("a volume is missing")
+
+func (options *Options) listOwnerPaths() (paths []string) {
+	name := fmt.Sprintf("%scluster-%d-node-%d", ownerFilePrefix, options.ClusterID, options.NodeID)
+	for _, directory := range []string{tableDirectoryName, logDirectoryName} {
+		paths = append(paths, filepath.Join(options.DataDirectory, directory, name))
+	}
+	return paths
+}
+
+// isStorageFile reports whether name is a manifest, a table or a log segment.
+func isStorageFile(name string) bool {
+	return name == manifest.FileName || filepath.Ext(name) == ".table" || filepath.Ext(name) == ".log"
+}
+
+// checkStorageDirectories refuses a directory of another node, and an empty one in place of the node's own. It changes nothing.
+// unmarkedPaths are the owner files that are missing or empty.
+func (options *Options) checkStorageDirectories() (ownership identity.Ownership, unmarkedPaths []string, _ error) {
+	paths, foundCount := options.listOwnerPaths(), 0
+	for _, path := range paths {
+		directory, expectedName := filepath.Dir(path), filepath.Base(path)
+		names, err := options.FS.List(directory)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return ownership, nil, err
+		}
+		for _, name := range names {
+			if strings.HasPrefix(name, ownerFilePrefix) && name != expectedName {
+				return ownership, nil, fmt.Errorf("directory %s belongs to another node: it has %s, expected %s", directory, name, expectedName)
+			}
+		}
+		var size int64
+		if slices.Contains(names, expectedName) {
+			foundCount++
+			if size, err = getFileSize(options.FS, path); err != nil {
+				return ownership, nil, err
+			}
+		} else if options.IsInitialized && !slices.ContainsFunc(names, isStorageFile) { // Release 0.1.0 wrote no owner file.
+			return ownership, nil, fmt.Errorf("%w: directory %s has none of this node's files. Mount its volume and start again. "+
+				"If the volume is lost for good, create the empty file %s, and the node fetches its data from its peers",
+				ErrMissingVolume, directory, path)
+		}
+		if size == 0 {
+			unmarkedPaths = append(unmarkedPaths, path)
+		}
+	}
+	// With one owner file, the files in the other directory must prove their owner themselves.
+	isRequired := len(unmarkedPaths) < len(paths) || foundCount == 1
+	return identity.Ownership{Owner: identity.Owner{ClusterID: options.ClusterID, NodeID: options.NodeID}, IsRequired: isRequired}, unmarkedPaths, nil
+}
+
+func getFileSize(fileSystem env.FS, path string) (int64, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	size, err := file.GetSize()
+	return size, errors.Join(err, file.Close())
+}
+
+// writeOwnerFiles runs once the manifest and the log durably name their owner.
+func writeOwnerFiles(fileSystem env.FS, paths []string) error {
+	for _, path := range paths {
+		file, err := fileSystem.Create(path)
+		if err != nil {
+			return err
+		}
+		if _, err = file.WriteAt([]byte{'\n'}, 0); err == nil {
+			err = file.Sync()
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return fmt.Errorf("write %s: %w", path, err)
+		}
+		if err := fileSystem.SyncDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
