@@ -50,7 +50,7 @@ func TestDebugLogListsCommandsAndFindsCorruption(t *testing.T) {
 	path := filepath.Join(directory, "log", "000000000001.log")
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	data[70] ^= 1
+	data[82] ^= 1
 	require.NoError(t, os.WriteFile(path, data, 0o600))
-	require.Contains(t, runCommand(exitCheckFailed), "batch 1 at offset 64 was synced, but is invalid")
+	require.Contains(t, runCommand(exitCheckFailed), "batch 1 at offset 76 was synced, but is invalid")
 }

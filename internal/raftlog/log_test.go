@@ -249,10 +249,10 @@ func TestUnknownVersionIsRefusedAndKept(t *testing.T) {
 	harness.restart(0)
 	name := harness.disk.ListFiles()[0]
 	data := harness.disk.ReadFile(name)
-	data[8] = 2
-	binary.LittleEndian.PutUint32(data[60:], computeChecksum(data[:60]))
+	data[8] = 3
+	binary.LittleEndian.PutUint32(data[72:], computeChecksum(data[:72]))
 	installFile(t, harness.disk, name, data)
-	require.ErrorContains(t, harness.openLog(), "unsupported format version 2")
+	require.ErrorContains(t, harness.openLog(), "unsupported format version 3")
 	require.Equal(t, data, harness.disk.ReadFile(name))
 }
 
