@@ -1,10 +1,14 @@
 // Builds the server, and tests the example against five of its processes.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync } from "node:fs";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import net from "node:net";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
 
 import { Tidemark } from "./tidemark";
 
@@ -13,12 +17,15 @@ const binary = path.join(directory, "tidemark");
 const clusterDirectory = path.join(directory, "cluster");
 let nodes: { address: string; pid: number }[];
 let db: Tidemark;
+const listAddresses = () => nodes.map((node) => node.address);
+// The default would make every purge a timed test.
+const cutoffTimeoutMs = 20_000;
 
 before(() => {
   execFileSync("go", ["build", "-o", binary, "./cmd/tidemark"], { cwd: path.join(__dirname, "../../..") });
   const flags = ["--dir", clusterDirectory, "--base-port", "0", "--split-keys", "k/3,k/6", "--memory", "2GiB", "--output", "json"];
   ({ nodes } = JSON.parse(execFileSync(binary, ["local", "start", ...flags], { encoding: "utf8" })));
-  db = new Tidemark(nodes.map((node) => node.address));
+  db = new Tidemark(listAddresses(), { cutoffTimeoutMs });
 });
 
 after(() => {
@@ -67,6 +74,115 @@ test("an invalid cutoff or name removes nothing", async () => {
   }
   await assert.rejects(db.write({ rangeDeletes: [span], purge: { name: "" } }), { code: "INVALID_ARGUMENT" });
   assert.deepEqual(await listKeys(), keys);
+});
+
+test("strings are refused as keys, bounds and values", async () => {
+  const [text, key] = ["acme" as never, Buffer.from("k/1")];
+  for (const call of [
+    // @ts-expect-error The types refuse them too.
+    () => db.write({ rangeDeletes: [{ start: "acme", end: "beta" }] }),
+    () => db.write({ rangeDeletes: [{ start: Buffer.from("a"), end: text }] }),
+    () => db.write({ mutations: [{ key: text }] }),
+    () => db.write({ mutations: [{ key, value: text }] }),
+    () => db.write({ mutations: [{ key }], precondition: { key: text, ifAbsent: true } }),
+    () => db.getRow(text),
+    () => db.scanRows({ span: { start: text, end: span.end } }).next(),
+  ]) {
+    await assert.rejects(call, { code: "INVALID_ARGUMENT", message: /has the type string/ }, String(call));
+  }
+});
+
+test("a purge keeps its bounds when their buffer is reused", async () => {
+  await putAll();
+  const start = Buffer.from("k/9");
+  const purge = db.write({ rangeDeletes: [{ start, end: span.end }] });
+  start.write("k/0");
+  await purge;
+  assert.deepEqual(await listKeys(), keys.slice(0, 9));
+});
+
+test("no call reaches another cluster that takes over an address", async (context) => {
+  const otherDirectory = path.join(directory, "other");
+  const flags = ["--dir", otherDirectory, "--nodes", "1", "--base-port", "0", "--memory", "512MiB", "--output", "json"];
+  const otherAddress: string = JSON.parse(execFileSync(binary, ["local", "start", ...flags], { encoding: "utf8" })).nodes[0].address;
+  context.after(() => execFileSync(binary, ["local", "stop", "--dir", otherDirectory]));
+  let target = "";
+  const sockets: net.Socket[] = [];
+  const proxy = net.createServer((caller) => {
+    const node = net.connect(Number(target.split(":")[1]), "127.0.0.1");
+    sockets.push(caller.on("error", () => node.destroy()), node.on("error", () => caller.destroy()));
+    caller.pipe(node).pipe(caller);
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close());
+  const connect = (...endpoints: string[]) => {
+    const client = new Tidemark(endpoints, { cutoffTimeoutMs });
+    context.after(() => client.close());
+    return client;
+  };
+  const key = Buffer.from("k/0");
+  await putAll();
+  const calls: Record<string, (client: Tidemark) => Promise<unknown>> = {
+    getRow: async (client) => assert.ok(await client.getRow(key)),
+    scanRows: async (client) => assert.ok((await client.scanRows({ span }).next()).value),
+    purge: async (client) => client.write({ rangeDeletes: [span] }).then(async () => assert.deepEqual(await listKeys(), [])),
+    put: async (client) => client.write({ mutations: [{ key }] }).then(async () => assert.deepEqual(await listKeys(), ["k/0"])),
+  };
+  for (const call of Object.values(calls)) {
+    target = nodes[0].address;
+    const client = connect(`127.0.0.1:${(proxy.address() as net.AddressInfo).port}`, nodes[1].address);
+    await client.getRow(key);
+    target = otherAddress;
+    sockets.forEach((socket) => socket.destroy());
+    await sleep(100); // The client notices, and connects again for its next call.
+    await call(client);
+    client.close();
+  }
+});
+
+test("a server needs the common name of a node", async () => {
+  for (const name of ["node", "wiki"]) {
+    const [keyPath, certificatePath] = [path.join(directory, "key.pem"), path.join(directory, "certificate.pem")];
+    const subject = ["-subj", `/CN=${name}`, "-addext", "subjectAltName=DNS:localhost"];
+    execFileSync("openssl", ["req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", keyPath, "-out", certificatePath, ...subject], { stdio: "pipe" });
+    const [key, certificate] = [readFileSync(keyPath), readFileSync(certificatePath)];
+    const server = tls.createServer({ key, cert: certificate, ALPNProtocols: ["h2"] });
+    const hasSentData = new Promise<boolean>((resolve) => {
+      server.on("tlsClientError", () => resolve(false));
+      server.on("secureConnection", (socket) => {
+        socket.on("data", () => resolve(true)).on("error", () => resolve(false));
+        socket.on("close", () => resolve(false)).unref();
+      });
+    });
+    await once(server.listen(0, "localhost"), "listening");
+    const client = new Tidemark([`localhost:${(server.address() as net.AddressInfo).port}`], { tls: { authority: certificate, key, certificate } });
+    const call = assert.rejects(client.getRow(Buffer.from("k")), { code: "CLOSED" });
+    const actual = await hasSentData;
+    client.close();
+    server.close();
+    await call;
+    assert.equal(actual, name === "node");
+  }
+});
+
+test("a purge through a paused endpoint keeps the rows written after its time limit", async () => {
+  const timeoutMs = 1_000;
+  const [purger, writer] = [new Tidemark(listAddresses(), { cutoffTimeoutMs: timeoutMs }), new Tidemark(listAddresses().slice(1))];
+  const key = Buffer.from("k/later");
+  await Promise.all([purger.getRow(key), writer.getRow(key)]);
+  process.kill(nodes[0].pid, "SIGSTOP");
+  try {
+    const purge = purger.write({ rangeDeletes: [span] }).catch((error) => assert.equal(error.code, "CUTOFF_TIMEOUT"));
+    await sleep(timeoutMs + 10);
+    await writer.write({ mutations: [{ key }] });
+    await purge;
+    assert.ok(await writer.getRow(key));
+    await writer.write({ mutations: [{ key, delete: true }] });
+  } finally {
+    process.kill(nodes[0].pid, "SIGCONT");
+    purger.close();
+    writer.close();
+  }
 });
 
 test("calls continue after the connected node is killed", async () => {

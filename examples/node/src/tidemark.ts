@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { checkServerIdentity, type PeerCertificate } from "node:tls";
 
 import * as grpc from "@grpc/grpc-js";
 import * as protoLoader from "@grpc/proto-loader";
@@ -11,6 +12,8 @@ import { parse } from "protobufjs";
 import type { ProtoGrpcType } from "./generated/kv";
 import type { Error__Output } from "./generated/tidemark/v1/Error";
 import type { GetResponse__Output } from "./generated/tidemark/v1/GetResponse";
+import type { GetRoutesResponse__Output } from "./generated/tidemark/v1/GetRoutesResponse";
+import type { GetTimestampResponse__Output } from "./generated/tidemark/v1/GetTimestampResponse";
 import type { KeyValueClient } from "./generated/tidemark/v1/KeyValue";
 import type { Row__Output } from "./generated/tidemark/v1/Row";
 import type { ScanRequest } from "./generated/tidemark/v1/ScanRequest";
@@ -24,7 +27,18 @@ const CALL_TIMEOUT_MS = 30_000;
 const ATTEMPT_TIMEOUT_MS = 3_000;
 const CUTOFF_TIMEOUT_MS = 250;
 const BACKOFF_MS = 50;
+/** How long the other endpoints may take to name their cluster once one has answered. */
+const CLUSTER_CHECK_MS = 1_000;
+const CHANNEL_OPTIONS = {
+  "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
+  // Pings replace a connection that has gone silent, and a new client does not inherit it.
+  "grpc.keepalive_time_ms": 10_000,
+  "grpc.keepalive_timeout_ms": 10_000,
+  "grpc.keepalive_permit_without_calls": 1,
+  "grpc.use_local_subchannel_pool": 1,
+};
 const RETRYABLE_CODES = new Set(["UNAVAILABLE", "OVERLOADED", "CONFLICT", "OUTCOME_UNKNOWN"]);
+const REFUSAL_CODES = new Set(["INVALID_ARGUMENT", "PERMISSION_DENIED", "CLOSED"]);
 
 const definition = protoLoader.loadSync(path.join(__dirname, "../../../api/tidemarkpb/kv.proto"), {
   longs: String,
@@ -68,44 +82,112 @@ function checkTimestamp(name: string, timestamp: unknown): void {
   }
 }
 
-type Attempt<Response> = (node: KeyValueClient, options: grpc.CallOptions, done: grpc.requestCallback<Response>) => void;
+/** The encoder decodes a string as base64, which would select other keys. */
+function checkBytes(name: string, bytes: unknown): void {
+  if (bytes !== undefined && !(bytes instanceof Uint8Array)) {
+    throw new TidemarkError("INVALID_ARGUMENT", `${name} has the type ${typeof bytes}, expected a Buffer or Uint8Array`);
+  }
+}
+
+function checkSpan(name: string, span: Span | null | undefined): void {
+  checkBytes(`${name}.start`, span?.start);
+  checkBytes(`${name}.end`, span?.end);
+}
+
+/** A generated message type whose byte fields take no string. */
+type WithoutBase64<Message> = {
+  [Field in keyof Message]: Uint8Array extends Message[Field]
+    ? Uint8Array
+    : Field extends "mutations" | "rangeDeletes" | "precondition" | "span" | number
+      ? WithoutBase64<Message[Field]>
+      : Message[Field];
+};
+
+export type Batch = WithoutBase64<Omit<WriteRequest, "id" | "lowestUnansweredSequence">>;
+
+function checkBatch(batch: Batch): void {
+  if ("cutoff" in batch) {
+    checkTimestamp("cutoff", batch.cutoff);
+  }
+  if (batch.purge && "name" in batch.purge && !batch.purge.name) {
+    throw new TidemarkError("INVALID_ARGUMENT", "purge.name is empty");
+  }
+  if (batch.precondition && "ifTimestamp" in batch.precondition) {
+    checkTimestamp("precondition.ifTimestamp", batch.precondition.ifTimestamp);
+  }
+  checkBytes("precondition.key", batch.precondition?.key);
+  batch.rangeDeletes?.forEach((span, index) => checkSpan(`rangeDeletes[${index}]`, span));
+  batch.mutations?.forEach(({ key, value }, index) => {
+    checkBytes(`mutations[${index}].key`, key);
+    checkBytes(`mutations[${index}].value`, value);
+  });
+}
+
+/** The authority may also issue certificates for other services of a node's host. */
+function checkNodeIdentity(host: string, certificate: PeerCertificate): Error | undefined {
+  const name = certificate.subject?.CN;
+  return name === "node" ? checkServerIdentity(host, certificate) : new Error(`certificate has the common name "${name}", expected "node"`);
+}
+
+export interface Options {
+  /** The contents of ca.crt, client.USER.key and client.USER.crt, for mutual TLS. */
+  tls?: { authority: Buffer; key: Buffer; certificate: Buffer };
+  /** The only cluster that serves the client's calls. The default is the one that answers its first call. */
+  clusterId?: string;
+  /** The time from the start of a purge within which its default cutoff must be fixed. The default is 250. */
+  cutoffTimeoutMs?: number;
+}
+
+type Attempt<Response> = (node: KeyValueClient, metadata: grpc.Metadata, options: grpc.CallOptions, done: grpc.requestCallback<Response>) => void;
 
 export class Tidemark {
   private readonly nodes: KeyValueClient[];
   private nodeIndex = 0;
+  private clusterId?: string;
+  private readonly cutoffTimeoutMs: number;
+  private isClosed = false;
   private readonly clientId = (randomBytes(8).readBigUInt64LE() | 1n).toString();
   private lastSequence = 0;
   /** Iterates in insertion order, which is ascending. */
   private readonly unansweredSequences = new Set<number>();
 
-  constructor(endpoints: string[], credentials = grpc.credentials.createInsecure()) {
-    this.nodes = endpoints.map((endpoint) => new KeyValue(endpoint, credentials, { "grpc.max_receive_message_length": MAX_MESSAGE_BYTES }));
+  constructor(endpoints: string[], options: Options = {}) {
+    const { tls, clusterId, cutoffTimeoutMs = CUTOFF_TIMEOUT_MS } = options;
+    if (options instanceof grpc.ChannelCredentials) {
+      throw new TidemarkError("INVALID_ARGUMENT", "options is a ChannelCredentials, which cannot check a node's name; set options.tls");
+    }
+    if (clusterId !== undefined && !/^[1-9]\d*$/.test(clusterId)) {
+      throw new TidemarkError("INVALID_ARGUMENT", `clusterId is "${clusterId}", expected a decimal ID`);
+    }
+    const credentials = tls
+      ? grpc.credentials.createSsl(tls.authority, tls.key, tls.certificate, { checkServerIdentity: checkNodeIdentity })
+      : grpc.credentials.createInsecure();
+    this.nodes = endpoints.map((endpoint) => new KeyValue(endpoint, credentials, CHANNEL_OPTIONS));
+    this.clusterId = clusterId;
+    this.cutoffTimeoutMs = cutoffTimeoutMs;
   }
 
   close(): void {
+    this.isClosed = true;
     this.nodes.forEach((node) => node.close());
   }
 
   /** Applies a batch once. Every attempt has the same cutoff and, until an abort, the same ID. */
-  async write(batch: Omit<WriteRequest, "id" | "lowestUnansweredSequence">): Promise<WriteResponse__Output> {
-    let cutoff = batch.cutoff;
-    if ("cutoff" in batch) {
-      checkTimestamp("cutoff", cutoff);
-    }
-    if (batch.purge && "name" in batch.purge && !batch.purge.name) {
-      throw new TidemarkError("INVALID_ARGUMENT", "purge.name is empty");
-    }
-    if (batch.rangeDeletes?.length) {
-      cutoff ??= await this.fixCutoff(batch.rangeDeletes);
+  async write(original: Batch): Promise<WriteResponse__Output> {
+    const startTime = performance.now();
+    checkBatch(original);
+    const batch = structuredClone(original); // The caller may reuse its buffers.
+    if (batch.rangeDeletes?.length && !batch.purge?.seal) {
+      batch.cutoff ??= await this.fixCutoff(batch.rangeDeletes, startTime);
     }
     const deadline = Date.now() + CALL_TIMEOUT_MS;
     for (;;) {
       const sequence = ++this.lastSequence;
       const [lowestUnansweredSequence] = this.unansweredSequences.add(sequence);
       const id = { clientId: this.clientId, sequence, timestamp: (BigInt(Date.now()) * 1_000_000n).toString() };
-      const request = { ...batch, cutoff, id, lowestUnansweredSequence };
+      const request = { ...batch, id, lowestUnansweredSequence };
       try {
-        return await this.retryCall<WriteResponse__Output>((node, options, done) => node.write(request, options, done), deadline);
+        return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline);
       } catch (error) {
         if (!(error instanceof TidemarkError) || error.code !== "ABORTED" || Date.now() >= deadline) {
           throw error;
@@ -117,51 +199,109 @@ export class Tidemark {
   }
 
   /** Returns the key's row, or null. Without readTimestamp, it sees every acknowledged write. */
-  async getRow(key: Buffer, readTimestamp?: string): Promise<Row__Output | null> {
+  async getRow(key: Uint8Array, readTimestamp?: string): Promise<Row__Output | null> {
+    checkBytes("key", key);
     if (readTimestamp !== undefined) {
       checkTimestamp("readTimestamp", readTimestamp);
     }
-    return (await this.retryCall<GetResponse__Output>((node, options, done) => node.get({ key, readTimestamp }, options, done))).row;
+    const request = structuredClone({ key, readTimestamp });
+    return (await this.retryCall<GetResponse__Output>((node, ...rest) => node.get(request, ...rest))).row;
   }
 
   /** Yields the rows of every page, all at one timestamp. request.limit is the page size. */
-  async *scanRows(request: ScanRequest): AsyncGenerator<Row__Output> {
+  async *scanRows(request: WithoutBase64<ScanRequest>): AsyncGenerator<Row__Output> {
+    checkSpan("span", request.span);
     if (request.readTimestamp !== undefined) {
       checkTimestamp("readTimestamp", request.readTimestamp);
     }
     while (request.span) {
-      const page = await this.retryCall<ScanResponse__Output>((node, options, done) => node.scan(request, options, done));
+      const page = await this.retryCall<ScanResponse__Output>((node, ...rest) => node.scan(request, ...rest));
       yield* page.rows;
       request = { ...request, span: page.remainingSpan, readTimestamp: page.readTimestamp };
     }
   }
 
-  /** Sends one request to a node that has just answered. A retry would cover the writes sent meanwhile. */
-  private async fixCutoff(spans: Span[]): Promise<string> {
-    await this.retryCall<unknown>((node, options, done) => node.getRoutes({ span: spans[0] }, options, done));
-    const startTime = performance.now();
-    return new Promise((resolve, reject) =>
-      this.nodes[this.nodeIndex].getTimestamp({ spans }, { deadline: Date.now() + ATTEMPT_TIMEOUT_MS }, (error, response) => {
-        const failure = error && convertError(error);
-        if (failure && failure.code !== "OUTCOME_UNKNOWN") {
-          reject(failure);
-        } else if (!response || performance.now() - startTime > CUTOFF_TIMEOUT_MS) {
-          reject(new TidemarkError("CUTOFF_TIMEOUT", `the cutoff was not fixed within ${CUTOFF_TIMEOUT_MS} ms, so nothing was removed`));
-        } else {
-          resolve(response.timestamp);
+  /** Returns a cutoff that arrived within cutoffTimeoutMs of startTime. A later one would cover the writes sent meanwhile. */
+  private async fixCutoff(spans: Span[], startTime: number): Promise<string> {
+    const getRemainingMs = () => startTime + this.cutoffTimeoutMs - performance.now();
+    const request = { spans, cutoffTimeoutNanoseconds: Math.ceil(this.cutoffTimeoutMs * 1e6) };
+    const hedges = new AbortController();
+    const askNode = async (offset: number) => {
+      const node = this.nodes[(this.nodeIndex + offset) % this.nodes.length];
+      await sleep((offset * this.cutoffTimeoutMs) / Math.max(10, this.nodes.length), undefined, { signal: hedges.signal });
+      const clusterId = this.clusterId ?? (await this.fetchClusterId(node, getRemainingMs()));
+      const attempt: Attempt<GetTimestampResponse__Output> = (node, ...rest) => node.getTimestamp(request, ...rest);
+      return { clusterId, ...(await this.callNode(node, clusterId, getRemainingMs(), attempt)) };
+    };
+    // A refusal is an answer too.
+    const keepRefusal = (error: TidemarkError) => (REFUSAL_CODES.has(error.code) ? error : Promise.reject(error));
+    const answer = await Promise.any(this.nodes.map((_, offset) => askNode(offset).catch(keepRefusal))).catch(() => undefined);
+    hedges.abort();
+    if (answer instanceof TidemarkError) {
+      throw answer;
+    }
+    if (!answer || getRemainingMs() < 0) {
+      throw new TidemarkError("CUTOFF_TIMEOUT", `the cutoff was not fixed within cutoffTimeoutMs, ${this.cutoffTimeoutMs}, so nothing was removed`);
+    }
+    // This can wait for a silent endpoint, so it follows the cutoff.
+    const clusterId = await this.findCluster(Date.now() + CALL_TIMEOUT_MS);
+    if (answer.clusterId !== clusterId) {
+      throw new TidemarkError("INVALID_ARGUMENT", `the endpoints name several clusters: ${answer.clusterId},${clusterId}`);
+    }
+    return answer.timestamp;
+  }
+
+  /** Returns the client's cluster, which the first call learns from the endpoints. */
+  private async findCluster(deadline: number): Promise<string> {
+    while (this.clusterId === undefined) {
+      const clusterIds = new Set<string>();
+      const calls = this.nodes.map(async (node) => clusterIds.add(await this.fetchClusterId(node, ATTEMPT_TIMEOUT_MS)));
+      const errors = await Promise.any(calls).then(
+        () => Promise.race([Promise.allSettled(calls), sleep(CLUSTER_CHECK_MS, undefined, { ref: false })]).then(() => undefined),
+        (failure: AggregateError) => failure.errors as TidemarkError[],
+      );
+      if (clusterIds.size > 1) {
+        throw new TidemarkError("INVALID_ARGUMENT", `the endpoints name several clusters: ${[...clusterIds]}`);
+      }
+      if (errors) {
+        const refusal = errors.find((error) => REFUSAL_CODES.has(error.code));
+        if (refusal || Date.now() >= deadline) {
+          throw refusal ?? new TidemarkError("UNAVAILABLE", `no endpoint answered: ${errors.join("; ")}`);
         }
-      }),
+        await sleep(BACKOFF_MS);
+      }
+      this.clusterId ??= [...clusterIds][0];
+    }
+    return this.clusterId;
+  }
+
+  private async fetchClusterId(node: KeyValueClient, timeoutMs: number): Promise<string> {
+    const request = { span: { start: Buffer.of(0), end: Buffer.of(0, 0) } };
+    const anyCluster = "0";
+    return (await this.callNode<GetRoutesResponse__Output>(node, anyCluster, timeoutMs, (node, ...rest) => node.getRoutes(request, ...rest))).clusterId;
+  }
+
+  /** Makes one attempt, which a node of another cluster refuses. Every call goes through it. */
+  private callNode<Response>(node: KeyValueClient, clusterId: string, timeoutMs: number, attempt: Attempt<Response>): Promise<Response> {
+    if (this.isClosed) {
+      return Promise.reject(new TidemarkError("CLOSED", "the client is closed"));
+    }
+    const metadata = new grpc.Metadata();
+    metadata.set("tidemark-cluster-id", clusterId);
+    return new Promise((resolve, reject) =>
+      attempt(node, metadata, { deadline: Date.now() + Math.ceil(timeoutMs) }, (error, response) =>
+        error ? reject(convertError(error)) : resolve(response as Response),
+      ),
     );
   }
 
   private async retryCall<Response>(attempt: Attempt<Response>, deadline = Date.now() + CALL_TIMEOUT_MS): Promise<Response> {
+    const clusterId = await this.findCluster(deadline);
     let mayHaveApplied = false;
     for (;;) {
       const nodeIndex = this.nodeIndex;
-      const outcome = await new Promise<Response | TidemarkError>((resolve) =>
-        attempt(this.nodes[nodeIndex], { deadline: Date.now() + ATTEMPT_TIMEOUT_MS }, (error, response) =>
-          resolve(error ? convertError(error) : (response as Response)),
-        ),
+      const outcome = await this.callNode(this.nodes[nodeIndex], clusterId, ATTEMPT_TIMEOUT_MS, attempt).catch((error: unknown) =>
+        error instanceof TidemarkError ? error : Promise.reject(error),
       );
       if (!(outcome instanceof TidemarkError)) {
         return outcome;
