@@ -18,7 +18,7 @@ type encoder struct {
 
 // encodeMessage returns parts that are valid until the next call.
 func (encoder *encoder) encodeMessage(message *Message) [][]byte {
-	flags, raftMessage := message.flags&^flagIncarnations, &message.Raft
+	flags, raftMessage := message.flags&^(flagIncarnations|flagEpoch), &message.Raft
 	if raftMessage.IsRejected {
 		flags |= flagReject
 	}
@@ -32,12 +32,18 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if incarnations != [2]uint64{} {
 		flags |= flagIncarnations
 	}
+	if message.Epoch != 0 {
+		flags |= flagEpoch
+	}
 	header := append(encoder.header[:0], byte(message.Kind))
 	header = binary.LittleEndian.AppendUint64(header, uint64(message.Floor))
 	header = appendNumbers(header, uint64(flags), uint64(message.Shard), uint64(message.From.GetSequence()), uint64(message.From.GetNode()),
 		uint64(message.To.GetSequence()), uint64(message.To.GetNode()))
 	if flags&flagIncarnations != 0 {
 		header = appendNumbers(header, incarnations[:]...)
+	}
+	if flags&flagEpoch != 0 {
+		header = appendNumbers(header, uint64(message.Epoch))
 	}
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
@@ -130,6 +136,9 @@ func (decoder *decoder) decodeMessage(payload []byte) (*Message, error) {
 	var incarnations [2]uint64
 	if message.hasFlag(flagIncarnations) {
 		incarnations = [2]uint64{decoder.readNumber(), decoder.readNumber()}
+	}
+	if message.hasFlag(flagEpoch) {
+		message.Epoch = identity.Epoch(decoder.readNumber())
 	}
 	if message.Kind == KindRaft {
 		message.Raft.Incarnations = raft.Incarnations{Candidate: incarnations[0], Voter: incarnations[1]}

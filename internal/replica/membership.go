@@ -48,7 +48,7 @@ func listMembers(descriptor *pb.ShardDescriptor) (members []raft.Member) {
 	return members
 }
 
-// readMembershipChange returns the descriptor change at index, or nil if that is a split.
+// readMembershipChange returns the descriptor change at index, or nil if that is a split or a recovery.
 func (replica *Replica) readMembershipChange(index uint64) (*shardpb.ChangeReplicas, error) {
 	entries, err := replica.group.GetEntries(index, index+1, 0)
 	var commands []*shardpb.Command
@@ -84,7 +84,9 @@ func (replica *Replica) adoptDescriptor(previous *pb.ShardDescriptor) {
 		replica.checkpoint.published = replica.state
 		return
 	}
-	replica.host.stats.MembershipChanges++
+	if replica.updateEpochs(); replica.epochs.applied == previous.GetEpoch() {
+		replica.host.stats.MembershipChanges++
+	}
 	replica.cacheMemberIDs()
 	replica.raft.SetConfiguration(listMembers(replica.state.Descriptor))
 	replica.earlyDescriptor = nil

@@ -51,6 +51,13 @@ const (
 	KindNodeConfirm
 	// KindNodeConfirmReply is the KindConfirmReply to every KindNodeConfirm.
 	KindNodeConfirmReply
+	// KindEpoch answers a message of an earlier epoch.
+	KindEpoch
+	// KindHistoryQuery asks for the recovery that ended the epoch of Generation.
+	KindHistoryQuery
+	// KindHistoryReply repeats Generation. It has that recovery's Timestamp, the Term and Index of its first entry, and
+	// the LogTerm of the entry before. Round is the sender's applied epoch.
+	KindHistoryReply
 	kindLimit
 )
 
@@ -69,6 +76,8 @@ const (
 	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
 	flagDataLoss                               // The sender knows that it has lost data, and has not been Current since.
 	flagLagging                                // The sender applies entries at least LagThreshold after their commit.
+	flagEpoch                                  // The header has an epoch.
+	flagEpochApplied                           // The sender has applied the first entry of that epoch.
 )
 
 // Message goes from one replica of a shard to another.
@@ -83,6 +92,8 @@ type Message struct {
 	rank int
 	// Floor is that of the sender's node.
 	Floor hlc.Timestamp
+	// Epoch is the latest that the sender has logged or joined.
+	Epoch identity.Epoch
 
 	Term, Index, LogTerm, MatchIndex, Round, Generation uint64
 	Timestamp                                           hlc.Timestamp

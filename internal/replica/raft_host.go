@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -65,7 +66,9 @@ func (host raftHost) Send(raftMessage raft.Message) {
 }
 
 func (replica *Replica) stepRaft(message *raft.Message) {
-	if err := replica.raft.Step(message); err != nil {
+	if err := replica.raft.Step(message); errors.Is(err, raft.ErrCommitConflict) {
+		replica.handleCommitConflict(message.From)
+	} else if err != nil {
 		replica.host.Listener.OnStorageError(replica, err)
 	}
 	replica.observeRaft()

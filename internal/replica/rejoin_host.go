@@ -135,7 +135,8 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 	return &rejoin.View{
 		Voters: replica.getVoterConfiguration(), Generation: replica.state.Descriptor.Generation, LoggedDescriptor: logged,
 		Term: replica.raft.GetTerm(), LastEntry: rejoin.Position{Term: lastTerm, Index: lastIndex},
-		CommitIndex: replica.raft.GetCommitIndex(), AppliedIndex: replica.state.AppliedIndex, HighestTimestamp: replica.highestLogTimestamp,
+		CommitIndex: replica.raft.GetCommitIndex(), HighestTimestamp: replica.highestLogTimestamp,
+		AppliedIndex: replica.state.AppliedIndex, AppliedTerm: replica.state.AppliedTerm,
 		LoggedRejoins: replica.loggedRejoins, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
 		Leader: replica.leaderID, HasLostData: driver.hasLostData(), IsPreferred: replica.isPreferred,
 	}, err
@@ -164,6 +165,7 @@ func (driver *rejoinDriver) readLoggedDescriptor() (*pb.ShardDescriptor, error) 
 			logged.Replicas = change.Replicas
 		}
 	}
+	logged.Generation = max(logged.Generation, replica.epochs.logged.GetFirstNumber()+replica.countChangesAfterRecovery())
 	return logged, nil
 }
 
@@ -175,7 +177,7 @@ func (driver *rejoinDriver) performRejoinAction(action rejoin.Action) {
 	case rejoin.ProposeRejoin:
 		replica.leadership.proposer.proposeRejoin(action)
 	case rejoin.ProposeRejoinOfAll:
-		replica.leadership.proposer.proposeRejoinOfAll()
+		replica.leadership.proposer.proposeRejoinOfAll(action)
 	case rejoin.StartCampaign:
 		driver.startRecoveryCampaign(action.Term)
 	case rejoin.AnswerVoteRequest:
@@ -241,8 +243,8 @@ func (driver *rejoinDriver) acceptsRaftMessage(message *Message) bool {
 	return isAccepted
 }
 
-func makeRejoin(id identity.ReplicaID) *shardpb.Command {
-	return &shardpb.Command{Kind: &shardpb.Command_Rejoin{Rejoin: &shardpb.Rejoin{ReplicaId: uint64(id)}}}
+func makeRejoin(command *shardpb.Rejoin) *shardpb.Command {
+	return &shardpb.Command{Kind: &shardpb.Command_Rejoin{Rejoin: command}}
 }
 
 func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
@@ -250,7 +252,7 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 	replica.reads.requestTimestamp(replica.highestLogTimestamp + 1)
 	if action.Supersedes {
 		previousSize := proposer.batch.GetSize()
-		proposer.batch.AddCommand(makeRejoin(action.Peer))
+		proposer.batch.AddCommand(makeRejoin(&shardpb.Rejoin{ReplicaId: uint64(action.Peer)}))
 		replica.leadership.isUrgent = true
 		proposer.addProposal(proposal{done: func(shard.Result) {}}, previousSize)
 	}
@@ -258,23 +260,17 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 }
 
 // proposeRejoinOfAll takes no timestamp from the clock, which may not have been compared with its peers' yet.
-func (proposer *proposer) proposeRejoinOfAll() {
+func (proposer *proposer) proposeRejoinOfAll(action rejoin.ProposeRejoinOfAll) {
 	replica := proposer.replica
 	var builder shard.EntryBuilder
-	builder.AddCommand(makeRejoin(0))
+	command := &shardpb.Rejoin{Epoch: uint64(action.Epoch)}
+	if action.Epoch != 0 {
+		// Raft has logged the term's empty entry.
+		command.PreviousTerm = replica.group.GetTerm(replica.raft.GetLastIndex() - 1)
+	}
+	builder.AddCommand(makeRejoin(command))
 	replica.highestLogTimestamp = max(replica.highestLogTimestamp+1, hlc.MinValidTimestamp)
 	proposer.proposeEntry(builder.Finish(replica.highestLogTimestamp))
-}
-
-func (driver *rejoinDriver) recordRejoins(entry raft.Entry) error {
-	driver.replica.fence.rejoinIndex, driver.replica.fence.rejoinTerm = entry.Index, entry.Term
-	header, commands, err := shard.DecodeEntry(entry)
-	for offset, command := range commands {
-		if logged := command.GetRejoin(); logged != nil {
-			driver.replica.loggedRejoins = driver.replica.loggedRejoins.Add(logged, header.FirstTimestamp+hlc.Timestamp(offset))
-		}
-	}
-	return err
 }
 
 // handleTermRequest hands the leadership over. If no follower qualifies, the leader stands for the next term itself.

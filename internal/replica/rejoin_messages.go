@@ -103,7 +103,7 @@ func (driver *rejoinDriver) handleNomination(message *Message) {
 	case driver.canStartRecovery():
 		driver.stepRejoin(rejoin.Nomination{
 			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
-			NextIncarnation: driver.replica.host.drawIncarnation(),
+			NextIncarnation: driver.replica.host.drawIncarnation(), RecoveryTerm: driver.replica.getRecoveryTerm(message.Term),
 		})
 	}
 }

@@ -183,6 +183,9 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 		result.Error = machine.state.applyChangeSeals(kind.ChangeSeals, timestamp)
 	case *shardpb.Command_Rejoin:
 		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
+		if kind.Rejoin.GetEpoch() != 0 {
+			machine.state.beginEpoch(kind.Rejoin, timestamp)
+		}
 	default:
 		err = errors.New("the command is of a kind that needs a newer binary")
 	}

@@ -37,7 +37,7 @@ type EntryHeader struct {
 	FirstTimestamp, LastTimestamp hlc.Timestamp
 	// CommandBytes is the size of the commands without compression.
 	CommandCount, CommandBytes int
-	// ChangesDescriptor is set if the entry's only command is a Split or ChangeReplicas.
+	// ChangesDescriptor is set if the entry's only command is a Split, a ChangeReplicas or a Rejoin with an epoch.
 	ChangesDescriptor bool
 	// MayBlock is set if applying the entry may wait for I/O or rebuild part of the tombstone index.
 	MayBlock bool
@@ -69,7 +69,7 @@ func (builder *EntryBuilder) AddWrite(request *pb.WriteRequest) {
 	binary.LittleEndian.PutUint32(builder.data[start-4:], uint32(len(builder.data)-start))
 }
 
-// AddCommand appends command. A Split or ChangeReplicas must be the only command of its entry.
+// AddCommand appends command. One that changes the descriptor must be the only command of its entry.
 func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
 	if ChangesDescriptor(command) {
 		builder.flags |= flagChangesDescriptor
@@ -103,7 +103,7 @@ func (builder *EntryBuilder) beginCommand(encoding byte, size int) int {
 
 // ChangesDescriptor reports whether command is a Split or ChangeReplicas.
 func ChangesDescriptor(command *shardpb.Command) bool {
-	return command.GetSplit() != nil || command.GetChangeReplicas() != nil
+	return command.GetSplit() != nil || command.GetChangeReplicas() != nil || command.GetRejoin().GetEpoch() != 0
 }
 
 // mayBlock reports whether command can read tables, write files, insert tombstones or rewrite many seals.

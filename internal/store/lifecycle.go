@@ -105,10 +105,12 @@ func (store *Store) removeShard(local *localShard) {
 	})
 }
 
-// ObserveDescriptor removes the local replica that descriptor proves to have left its shard.
+// ObserveDescriptor removes the local replica that descriptor proves to have left its shard, and those of
+// the shards that it proves to be given up.
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
+	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && !local.isOfLaterEpoch(descriptor.GetEpoch()) && provesRemoval(descriptor, local.replicaID) {
 		store.removeShard(local)
 	}
 }
@@ -130,20 +132,26 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	if failed.IsClosed() {
 		return
 	}
-	local := store.shardsByID[failed.GetShardID()]
 	if !errors.Is(err, lsm.ErrCorruption) {
-		store.stopReplica(local, func() {})
+		store.stopReplica(store.shardsByID[failed.GetShardID()], func() {})
 		store.fail(fmt.Errorf("shard %d: %w", failed.GetShardID(), err))
 		return
 	}
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", failed.GetShardID(), "error", err)
 	store.stats.CorruptReplicas++
-	local.corruption, local.peers = err, failed.GetState().Descriptor.Replicas
+	store.stopUntilSnapshot(failed, err)
+}
+
+// stopUntilSnapshot discards the log of a replica whose tables cannot be used because of cause.
+func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
+	local := store.shardsByID[failed.GetShardID()]
+	local.corruption, local.peers = cause, failed.GetState().Descriptor.Replicas
 	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
 	store.stopReplica(local, func() {
 		store.recordShardLoss(local.id, func() {
 			failed.GetLogGroup().Remove()
-			local.isBusy = false
+			// A crash must not join the snapshot with a log and a commit index that a recovery gave up.
+			store.log.Sync(func() { local.isBusy = false })
 		})
 	})
 }
@@ -181,7 +189,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.replica != nil && local.replicaID == message.To:
 		local.replica.HandleMessage(message)
 		return
-	case local.isBusy:
+	case local.isBusy, local.isOfLaterEpoch(message.Epoch):
 		return
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeShard(local)

@@ -13,8 +13,12 @@ import (
 
 // makePermit returns what an operator would be shown now.
 func (cluster *testCluster) makePermit(id identity.ShardID) *pb.RecoveryPermit {
+	return cluster.makePermitOf(id, cluster.nodes)
+}
+
+func (*testCluster) makePermitOf(id identity.ShardID, reachable []*testNode) *pb.RecoveryPermit {
 	reports := map[identity.NodeID]*pb.ReplicaStatus{}
-	for _, node := range cluster.nodes {
+	for _, node := range reachable {
 		if info, isFound := node.findReplica(id); isFound {
 			reports[node.id] = info.MakeReport()
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // incomingSnapshot is a checkpoint that is being received. A snapshot holds only committed state,
-// so it is accepted from any peer and in any term.
+// so it is accepted from any peer and in any term of the replica's history.
 type incomingSnapshot struct {
 	transferID, nextSequence uint64
 	sender                   identity.NodeID
@@ -129,6 +129,9 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	store.ObserveDescriptor(snapshot.state.Descriptor)
 	local := store.shardsByID[snapshot.spec.ShardID]
+	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID && !local.replica.CanInstall(snapshot.state) {
+		return makeRefusal("a recovery separates the snapshot from the replica")
+	}
 	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
 	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.
 	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID &&

@@ -18,8 +18,9 @@ type ProposeRejoin struct {
 	Supersedes bool
 }
 
-// ProposeRejoinOfAll makes the leader log a Rejoin of all replicas directly after View.LastEntry.
-type ProposeRejoinOfAll struct{}
+// ProposeRejoinOfAll makes the leader log a Rejoin of all replicas directly after View.LastEntry. It begins
+// Epoch, unless that is zero.
+type ProposeRejoinOfAll struct{ Epoch identity.Epoch }
 
 // StartCampaign makes Raft a candidate in Term, without a PreVote.
 type StartCampaign struct{ Term uint64 }

@@ -16,6 +16,11 @@ type campaign struct {
 	isWon bool
 }
 
+// mayGiveUpEntries reports whether the election relies on an operator's permit.
+func (campaign *campaign) mayGiveUpEntries() bool {
+	return slices.ContainsFunc(campaign.participants, func(voter Participant) bool { return voter.Incarnation == 0 || voter.IsLossAccepted })
+}
+
 func comparePositions(left, right Position) int {
 	return cmp.Or(cmp.Compare(left.Term, right.Term), cmp.Compare(left.Index, right.Index))
 }
@@ -44,6 +49,9 @@ func (machine *Machine) handleNomination(view *View, nomination Nomination) []Ac
 	}
 	machine.joinRecoveryElection(view, nomination.NextIncarnation)
 	machine.campaign = campaign{term: nomination.HighestTerm + 1, participants: nomination.Participants}
+	if machine.campaign.mayGiveUpEntries() {
+		machine.campaign.term = max(machine.campaign.term, nomination.RecoveryTerm)
+	}
 	return []Action{StartCampaign{machine.campaign.term}}
 }
 
@@ -97,6 +105,10 @@ func (machine *Machine) handleLeadershipStart(view *View) []Action {
 		machine.applicants = append(machine.applicants,
 			applicant{id: vote.From, incarnation: vote.Voter, index: index, hasVoted: true, isWaiting: true})
 	}
+	var proposal ProposeRejoinOfAll
+	if machine.campaign.mayGiveUpEntries() {
+		proposal.Epoch = identity.GetEpoch(view.Term)
+	}
 	machine.campaign, machine.admission = campaign{}, admission{term: view.Term, index: index}
-	return append([]Action{ProposeRejoinOfAll{}}, machine.admitApplicants(view)...)
+	return append([]Action{proposal}, machine.admitApplicants(view)...)
 }

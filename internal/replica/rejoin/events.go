@@ -77,6 +77,8 @@ type Nomination struct {
 	Participants []Participant
 	// NextIncarnation is drawn by the receiver's host.
 	NextIncarnation Incarnation
+	// RecoveryTerm is the first term of a new epoch, which the receiver's host chooses.
+	RecoveryTerm uint64
 }
 
 // VoteRequest accompanies Raft's vote request.

@@ -72,6 +72,7 @@ type View struct {
 	Term                      uint64
 	LastEntry                 Position
 	CommitIndex, AppliedIndex uint64
+	AppliedTerm               uint64
 	// HighestTimestamp is the highest timestamp in the log.
 	HighestTimestamp hlc.Timestamp
 	LoggedRejoins    Rejoins

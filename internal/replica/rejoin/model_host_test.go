@@ -131,7 +131,7 @@ func (host host) receiveMessage(received *message) {
 			findParticipant(participants, host.machine.id).Incarnation = present
 		}
 		if host.state.remaining.campaigns > 0 {
-			host.stepMachine(Nomination{received.term, participants, next})
+			host.stepMachine(Nomination{HighestTerm: received.term, Participants: participants, NextIncarnation: next})
 		}
 	case VoteRequest:
 		if event.NextIncarnation = next; event.Voter != 0 && model.lacksRule(requestsNameVoters) {

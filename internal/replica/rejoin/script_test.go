@@ -117,7 +117,7 @@ func (script *script) makeView() *View {
 	view := &View{
 		Voters: options.getDescriptor(), LoggedDescriptor: options.getDescriptor(), Generation: options.getNumber("generation"),
 		Term: options.getNumber("term"), LastEntry: options.getPosition(), HighestTimestamp: hlc.Timestamp(options.getNumber("index")),
-		CommitIndex: options.getNumber("commit"), AppliedIndex: options.getNumber("applied"),
+		CommitIndex: options.getNumber("commit"), AppliedIndex: options.getNumber("applied"), AppliedTerm: options.getNumber("appliedterm"),
 		LoggedRejoins: options, AppliedRejoinTimestamp: options.GetTimestamp(makeID(0)), HasLostData: options.isSet("lost"),
 		IsPreferred: func(left, right identity.ReplicaID) bool { return left < right },
 	}
@@ -188,7 +188,7 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 	case "permit":
 		return Permit{parseParticipants(options.values["for"])}
 	case "nomination":
-		return Nomination{term, parseParticipants(options.values["for"]), next}
+		return Nomination{term, parseParticipants(options.values["for"]), next, options.getNumber("recovery")}
 	case "request":
 		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")),
 			term, options.getPosition(), next}
@@ -206,6 +206,10 @@ func formatAction(action Action) string {
 		return formatMessage(action)
 	case ProposeRejoin:
 		return fmt.Sprintf("ProposeRejoin %s %t", formatID(action.Peer), action.Supersedes)
+	case ProposeRejoinOfAll:
+		if action.Epoch == 0 {
+			return "ProposeRejoinOfAll"
+		}
 	case AnswerVoteRequest:
 		return fmt.Sprintf("vote candidate=%d voter=%d", action.Vote.Candidate, action.Vote.Voter)
 	case CountVotes:

@@ -1272,7 +1272,9 @@ type Rejoin struct {
 	// The incarnation that asked for it. Zero for all replicas, and in entries of older releases.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// If not zero, an operator's recovery begins this epoch. The command is then the only one of its entry.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With an epoch: the term of the last entry of earlier epochs.
+	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1326,13 @@ func (x *Rejoin) GetIncarnation() uint64 {
 func (x *Rejoin) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Rejoin) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
 	}
 	return 0
 }
@@ -1396,7 +1405,10 @@ type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of its Rejoin. The entries of earlier epochs at or above it were given up.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The index of the epoch's first entry, which is the empty one before its Rejoin, and the term of the entry before that.
+	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1453,20 @@ func (x *Recovery) GetEpoch() uint64 {
 func (x *Recovery) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *Recovery) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *Recovery) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
 	}
 	return 0
 }
@@ -2350,20 +2376,24 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fReleaseReceipts\x128\n" +
 	"\x18through_commit_timestamp\x18\x01 \x01(\x06R\x16throughCommitTimestamp\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"_\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x84\x01\n" +
 	"\x06Rejoin\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"m\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12#\n" +
+	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\"m\n" +
 	"\fRejoinRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\">\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\"\x84\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"{\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\x12#\n" +
+	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\"{\n" +
 	"\n" +
 	"Membership\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x129\n" +

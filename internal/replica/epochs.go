@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard"
+)
+
+// An operator's recovery can give up entries that an absent replica has committed. Its first entry therefore begins
+// an epoch, and every message names the sender's. Once a replica has applied that entry, it ignores each peer of an
+// earlier epoch. Such a peer asks which entry the recovery kept last. It joins the epoch unless it has committed
+// a later one. Otherwise it is stopped, and a snapshot replaces it.
+
+// epochState has the epochs of a replica.
+type epochState struct {
+	// applied is that of the applied state, and logged that of the log's last entry.
+	applied, logged identity.Epoch
+	// joined is the last epoch whose log continues after the replica's committed entries, or zero.
+	joined identity.Epoch
+}
+
+// getCommitted returns the latest epoch that is known to be committed, and to continue the replica's history.
+func (epochs *epochState) getCommitted() identity.Epoch { return max(epochs.applied, epochs.joined) }
+
+func (epochs *epochState) getLatest() identity.Epoch { return max(epochs.logged, epochs.joined) }
+
+// isForeign reports whether committed, an epoch that a peer has applied, may lack the replica's committed entries.
+func (epochs *epochState) isForeign(committed identity.Epoch) bool {
+	return committed > epochs.getCommitted() && committed != epochs.logged
+}
+
+// updateEpochs follows each change of the applied descriptor or the logged rejoins.
+func (replica *Replica) updateEpochs() {
+	epochs := &replica.epochs
+	epochs.applied = replica.state.Descriptor.GetEpoch()
+	epochs.logged = epochs.applied
+	for _, logged := range replica.recentRejoins {
+		epochs.logged = max(epochs.logged, identity.Epoch(logged.command.Epoch))
+	}
+}
+
+// countChangesAfterRecovery returns the number of descriptor changes that follow the last unapplied recovery, or zero.
+func (replica *Replica) countChangesAfterRecovery() (count uint64) {
+	for _, logged := range replica.recentRejoins {
+		if position := slices.Index(replica.descriptorChangeIndexes, logged.index); position >= 0 {
+			count = uint64(len(replica.descriptorChangeIndexes) - position - 1)
+		}
+	}
+	return count
+}
+
+// getRecoveryTerm returns the first term of an epoch after the replica's and that of highestTerm.
+func (replica *Replica) getRecoveryTerm(highestTerm uint64) uint64 {
+	previous := max(replica.epochs.getLatest(), identity.GetEpoch(highestTerm))
+	return previous.GetNext(replica.host.Clock.GetPhysicalTime().ToTime()).GetFirstNumber()
+}
+
+// checkEpoch reports whether message is of the replica's history, and otherwise handles it.
+func (replica *Replica) checkEpoch(message *Message) bool {
+	epochs := &replica.epochs
+	switch {
+	case message.Kind == KindMissing, message.Kind == KindErased:
+		return true // The sender has no replica, and so no epoch.
+	case message.Kind == KindHistoryQuery:
+		replica.answerHistoryQuery(message)
+	case message.Kind == KindHistoryReply:
+		replica.handleHistoryReply(message)
+	case message.hasFlag(flagEpochApplied) && epochs.isForeign(message.Epoch):
+		replica.sendMessage(message.From, replica.makeHistoryQuery())
+	case message.Epoch >= epochs.getCommitted():
+		return true
+	case epochs.applied == epochs.getLatest():
+		replica.sendMessage(message.From, &Message{Kind: KindEpoch})
+	}
+	return false
+}
+
+func (replica *Replica) makeHistoryQuery() *Message {
+	return &Message{Kind: KindHistoryQuery, Generation: replica.state.Descriptor.Generation}
+}
+
+func (replica *Replica) answerHistoryQuery(query *Message) {
+	if recovery := replica.state.FindRecovery(identity.GetEpoch(query.Generation)); recovery != nil {
+		replica.sendMessage(query.From, &Message{
+			Kind: KindHistoryReply, Generation: query.Generation, Round: uint64(replica.epochs.applied), Timestamp: hlc.Timestamp(recovery.Timestamp),
+			Term: identity.Epoch(recovery.Epoch).GetFirstNumber(), Index: recovery.FirstIndex, LogTerm: recovery.PreviousTerm,
+		})
+	}
+}
+
+func (replica *Replica) handleHistoryReply(reply *Message) {
+	epoch, commitIndex, commitTerm := identity.Epoch(reply.Round), replica.raft.GetCommitIndex(), replica.getCommitTerm()
+	switch {
+	case !replica.epochs.isForeign(epoch), identity.GetEpoch(reply.Generation) != replica.epochs.applied:
+	case slices.ContainsFunc(replica.recentRejoins, func(logged loggedRejoin) bool {
+		return identity.Epoch(logged.command.Epoch) > replica.epochs.applied && logged.index <= commitIndex
+	}): // The reply is for an epoch that the replica is about to leave.
+	case commitTerm != reply.Term && (commitIndex >= reply.Index || commitTerm > reply.LogTerm):
+		replica.host.Listener.OnGivenUp(replica, reply.From, reply.Timestamp)
+	default:
+		if replica.highestLogTimestamp >= reply.Timestamp {
+			replica.host.Listener.OnSuffixGivenUp(replica, reply.Timestamp)
+		}
+		replica.epochs.joined = epoch
+		if replica.leadership != nil {
+			replica.raft.StepDown()
+			replica.observeRaft()
+		}
+		replica.sendMessage(reply.From, &Message{Kind: KindLeaderQuery, Term: replica.raft.GetTerm()})
+	}
+}
+
+// handleCommitConflict follows an append of leader that contradicts a committed entry. Until the recovery that gave
+// that entry up is known to be committed, the replica only withholds its acknowledgement.
+func (replica *Replica) handleCommitConflict(leader identity.ReplicaID) {
+	if replica.epochs.joined > replica.epochs.applied {
+		replica.host.Listener.OnGivenUp(replica, leader, hlc.MaxTimestamp)
+	}
+}
+
+// CanInstall reports whether a snapshot with state is known to be of the replica's history. If it is of
+// a later epoch, the replica asks its peers.
+func (replica *Replica) CanInstall(state *shard.State) bool {
+	epoch, epochs := state.Descriptor.GetEpoch(), &replica.epochs
+	switch {
+	case epochs.isForeign(epoch):
+		query := replica.makeHistoryQuery()
+		for _, peer := range state.Descriptor.Replicas {
+			if peer.GetNode() != replica.host.Node {
+				replica.sendMessage(peer.GetReplicaID(), query)
+			}
+		}
+		return false
+	case epoch >= epochs.logged:
+		return true
+	}
+	// The logged recovery may be committed. Only a later term can have overwritten it.
+	return epoch >= epochs.applied && (state.AppliedTerm > replica.raft.GetLastTerm() || state.AppliedIndex <= replica.state.AppliedIndex ||
+		replica.group.GetTerm(state.AppliedIndex) == state.AppliedTerm)
+}
