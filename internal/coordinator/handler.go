@@ -68,6 +68,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, handler.checkPreparedPuts)
 	case request.ScanVersions != nil:
 		handler.scanVersions(route.Shard)
+	case request.HasVersionOf != nil:
+		handler.findVersion(route.Shard)
 	case request.ListSeals != nil:
 		handler.readState(nil, handler.listSeals)
 	case request.CheckDecidedThrough != 0:

@@ -6,6 +6,10 @@ import (
 	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // A hash of a write's values may not outlive their erasure, because a short value can be found from it.
@@ -14,14 +18,14 @@ import (
 // comparisonReadCount is how many reads of one comparison are in flight.
 const comparisonReadCount = 64
 
-// FindOtherValue reports whether a key of mutations has a version at commit whose value differs from its put.
-// It ignores the versions that no read can return any more.
-func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, commit uint64, done func(isFound bool, failure *pb.Error)) {
+// FindOtherValue reports whether the write id, which committed at commit, stored another value than a put of mutations.
+// It ignores the versions that no read can return, such as one that has lost a tie.
+func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, done func(isFound bool, failure *pb.Error)) {
 	puts := slices.DeleteFunc(slices.Clone(mutations), (*pb.Mutation).GetDelete)
-	coordinator.comparePuts(puts, commit, done)
+	coordinator.comparePuts(puts, &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, done)
 }
 
-func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, commit uint64, done func(bool, *pb.Error)) {
+func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write *coordinatorpb.CommittedWrite, done func(bool, *pb.Error)) {
 	if len(puts) == 0 {
 		done(false, nil)
 		return
@@ -30,18 +34,42 @@ func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, commit uint64, 
 	remainingCount, isFound := len(compared), false
 	var firstFailure *pb.Error
 	for _, put := range compared {
-		coordinator.readOldestRow(put.Key, commit, commit, func(row *pb.Row, failure *pb.Error) {
-			isFound = isFound || row.GetTimestamp() == commit && !bytes.Equal(row.Value, put.Value)
+		coordinator.comparePut(put, write, func(isDifferent bool, failure *pb.Error) {
+			isFound = isFound || isDifferent
 			firstFailure = cmp.Or(firstFailure, failure)
 			switch remainingCount--; {
 			case remainingCount > 0:
 			case isFound || firstFailure != nil:
 				done(isFound, firstFailure)
 			default:
-				coordinator.comparePuts(puts[len(compared):], commit, done)
+				coordinator.comparePuts(puts[len(compared):], write, done)
 			}
 		})
 	}
+}
+
+func (coordinator *Coordinator) comparePut(put *pb.Mutation, write *coordinatorpb.CommittedWrite, done func(isDifferent bool, failure *pb.Error)) {
+	commit := write.CommitTimestamp
+	coordinator.readOldestRow(put.Key, commit, commit, func(row *pb.Row, failure *pb.Error) {
+		if row.GetTimestamp() != commit || bytes.Equal(row.Value, put.Value) {
+			done(false, failure)
+			return
+		}
+		// The row may be that of another write with the same timestamp.
+		buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+			return &coordinatorpb.ShardRequest{HasVersionOf: write}
+		}
+		job := &job{coordinator: coordinator, timeout: requestTimeout}
+		job.newKeyCall(put.Key, buildRequest, func(response *coordinatorpb.ShardResponse) { done(response.HasVersion, response.Error) }).start()
+	})
+}
+
+func (handler *shardHandler) findVersion(descriptor *pb.ShardDescriptor) {
+	write := handler.request.HasVersionOf
+	handler.coordinator.options.Store.HasVersion(handler.shardID, handler.request.Key, hlc.Timestamp(write.CommitTimestamp),
+		shardpb.ConvertRequestID(write.Id), func(hasVersion bool, failure *pb.Error) {
+			handler.finishCovered(descriptor, &coordinatorpb.ShardResponse{HasVersion: hasVersion, Error: failure})
+		})
 }
 
 // readOldestRow reads key at commit, or else at the GC threshold. If that advances meanwhile, it reads the latest row.
@@ -60,9 +88,9 @@ func (coordinator *Coordinator) readOldestRow(key []byte, commit, readTimestamp 
 
 // VerifyRetry responds with result unless write has other values than the write that it belongs to.
 func (coordinator *Coordinator) VerifyRetry(write *pb.WriteRequest, result *pb.WriteResponse, respond Responder) {
-	coordinator.FindOtherValue(write.Mutations, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
+	coordinator.FindOtherValue(write.Mutations, write.Id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
 		switch {
-		case isFound: // The version may also be that of another write with the same timestamp, so the outcome is unknown.
+		case isFound:
 			respond(&pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
 				"a write with sequence %d has committed, and other values are stored at its timestamp; a retry must repeat the whole write",
 				write.Id.GetSequence())})

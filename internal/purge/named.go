@@ -100,7 +100,7 @@ func (named *namedWrite) runAttempt() {
 			switch {
 			case named.respondIfFailed(failure):
 			case result.GetWrite() != nil:
-				named.respondWithCommit(result.Write)
+				named.respondWithCommit(result.Write, named.write.Id)
 			case result != nil && result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 				named.handleResult(result)
 			case named.answerFromName():
@@ -136,7 +136,7 @@ func (named *namedWrite) answerFromName() bool {
 		commit, cutoff := hlc.Timestamp(receipt.CommitTimestamp), hlc.Timestamp(receipt.Cutoff)
 		result := shardpb.NewWriteResponse(shardpb.ConvertRequestID(receipt.Id), commit, cutoff)
 		result.AlreadyRun = !isSameID(receipt.Id, proposed.Id)
-		named.respondWithCommit(result)
+		named.respondWithCommit(result, receipt.Id)
 	default:
 		return false
 	}
@@ -147,19 +147,19 @@ func (named *namedWrite) answerFromName() bool {
 func (named *namedWrite) answerFromClaim(result *pb.Response) bool {
 	if result.GetWrite() != nil {
 		result.Write.AlreadyRun = true
-		named.respondWithCommit(result.Write)
+		named.respondWithCommit(result.Write, named.claim.Id)
 	}
 	return result.GetWrite() != nil
 }
 
-// respondWithCommit responds with the result of an earlier attempt or run, unless that stored other values.
-func (named *namedWrite) respondWithCommit(result *pb.WriteResponse) {
+// respondWithCommit responds with the result of the earlier attempt or run id, unless that stored other values.
+func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.RequestId) {
 	coordinator := named.service.options.Coordinator
 	if !result.AlreadyRun {
 		coordinator.VerifyRetry(named.write, result, named.respond)
 		return
 	}
-	coordinator.FindOtherValue(named.write.Mutations, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
+	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
 		if isFound {
 			failure = newInvalidError(
 				"the purge name %q already belongs to a write with other spans or operations: a value differs; choose another name", named.name)

@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 // ScanVersions reads one page of a valid request from span, which begins the request's span.
@@ -49,4 +50,17 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 		}
 	}
 	return page, nil
+}
+
+// HasVersion reports whether a read can return the version of key that the write id stored at commit.
+// A refusal is returned as a *pb.Error.
+func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombstone.RequestID) (bool, error) {
+	state := machine.GetState()
+	readTimestamp := max(commit, state.GCThreshold)
+	view, failure := machine.acquireViewForState(state, keyspan.FromKey(key), readTimestamp)
+	if failure != nil {
+		return false, failure
+	}
+	defer view.Release()
+	return view.IsWrittenBy(key, readTimestamp, commit, id)
 }

@@ -63,6 +63,8 @@ type ShardRequest struct {
 	ListSeals *tidemarkpb.Span `protobuf:"bytes,41,opt,name=list_seals,json=listSeals,proto3" json:"list_seals,omitempty"`
 	// Return the first page of versions in this span, which starts at key.
 	ScanVersions *tidemarkpb.ScanVersionsRequest `protobuf:"bytes,42,opt,name=scan_versions,json=scanVersions,proto3" json:"scan_versions,omitempty"`
+	// Report whether a read can return the version of key that this write has stored.
+	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
 	Principal string `protobuf:"bytes,31,opt,name=principal,proto3" json:"principal,omitempty"`
 	// Set if the sender cannot reach the shard's leader.
@@ -237,6 +239,13 @@ func (x *ShardRequest) GetListSeals() *tidemarkpb.Span {
 func (x *ShardRequest) GetScanVersions() *tidemarkpb.ScanVersionsRequest {
 	if x != nil {
 		return x.ScanVersions
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetHasVersionOf() *CommittedWrite {
+	if x != nil {
+		return x.HasVersionOf
 	}
 	return nil
 }
@@ -438,6 +447,7 @@ type ShardResponse struct {
 	VoterReport   *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	Seals         []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
 	Versions      *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
+	HasVersion    bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +545,65 @@ func (x *ShardResponse) GetVersions() *tidemarkpb.ScanVersionsResponse {
 	return nil
 }
 
+func (x *ShardResponse) GetHasVersion() bool {
+	if x != nil {
+		return x.HasVersion
+	}
+	return false
+}
+
+type CommittedWrite struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	CommitTimestamp uint64                 `protobuf:"fixed64,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CommittedWrite) Reset() {
+	*x = CommittedWrite{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommittedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommittedWrite) ProtoMessage() {}
+
+func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
+func (*CommittedWrite) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *CommittedWrite) GetCommitTimestamp() uint64 {
+	if x != nil {
+		return x.CommitTimestamp
+	}
+	return 0
+}
+
 // VoterRequests has the requests with get_voter_report that one cycle made for a node.
 type VoterRequests struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +616,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +628,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +641,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -599,7 +668,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +680,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +693,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -646,7 +715,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +727,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +740,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -699,7 +768,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xd4\a\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa3\b\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -725,7 +794,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x13check_prepared_puts\x18( \x01(\v2).tidemark.coordinator.v1.PreparedPutQueryR\x11checkPreparedPuts\x120\n" +
 	"\n" +
 	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12E\n" +
-	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12\x1c\n" +
+	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12M\n" +
+	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
 	"\x10PreparedPutQuery\x12'\n" +
@@ -738,7 +808,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xa8\x03\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc9\x03\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -749,7 +819,12 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
 	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
-	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\"z\n" +
+	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x12\x1f\n" +
+	"\vhas_version\x182 \x01(\bR\n" +
+	"hasVersion\"c\n" +
+	"\x0eCommittedWrite\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +
 	"\rVoterRequests\x12A\n" +
 	"\brequests\x18\x01 \x03(\v2%.tidemark.coordinator.v1.ShardRequestR\brequests\x12&\n" +
 	"\x0frelayed_node_id\x18\x02 \x01(\rR\rrelayedNodeId\"V\n" +
@@ -772,52 +847,55 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*PreparedPutQuery)(nil),                // 1: tidemark.coordinator.v1.PreparedPutQuery
 	(*ResultQuery)(nil),                     // 2: tidemark.coordinator.v1.ResultQuery
 	(*Relay)(nil),                           // 3: tidemark.coordinator.v1.Relay
 	(*ShardResponse)(nil),                   // 4: tidemark.coordinator.v1.ShardResponse
-	(*VoterRequests)(nil),                   // 5: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 6: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                           // 7: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 8: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 9: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 10: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 11: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 12: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.Error)(nil),                // 13: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 14: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 15: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 16: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 17: tidemark.v1.ScanVersionsResponse
+	(*CommittedWrite)(nil),                  // 5: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 6: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 7: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                           // 8: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 9: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 10: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 11: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 12: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 13: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.Error)(nil),                // 14: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 15: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 16: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 17: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 18: tidemark.v1.ScanVersionsResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	8,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	9,  // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	10, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	9,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	10, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	11, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	2,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	1,  // 4: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	11, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	12, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	3,  // 7: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	11, // 8: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	10, // 9: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	13, // 10: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	14, // 11: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	15, // 12: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	16, // 13: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	11, // 14: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	17, // 15: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	0,  // 16: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	4,  // 17: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	14, // 18: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	12, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	13, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	5,  // 7: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	3,  // 8: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	12, // 9: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	11, // 10: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	14, // 11: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	15, // 12: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	16, // 13: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	17, // 14: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	12, // 15: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	18, // 16: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	11, // 17: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 18: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	4,  // 19: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	15, // 20: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -831,7 +909,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
