@@ -19,7 +19,7 @@ func (client *Client) ListHolds(ctx context.Context) ([]*pb.Hold, error) {
 }
 
 // ReleaseHold ends a hold, so that the rows that it kept are erased. It returns the hold, or nil if none has
-// that name, which includes one that an earlier attempt of this call has released.
+// that name. If the response to the attempt that released it was lost, the hold has only its name.
 func (client *Client) ReleaseHold(ctx context.Context, name string) (*pb.Hold, error) {
 	return callPurges(ctx, client, pb.PurgesClient.ReleaseHold, &pb.ReleaseHoldRequest{Name: name})
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -46,6 +47,7 @@ func callAddress[Response any](ctx context.Context, client *Client, address stri
 type purgesMethod[Request proto.Message, Response any] func(pb.PurgesClient, context.Context, Request, ...grpc.CallOption) (*Response, error)
 
 // callPurges repeats an idempotent call until a node answers it. NOT_FOUND gives nil without an error.
+// All attempts of a change have one fence, until a concurrent change makes that stale.
 // A change fails with ErrOutcomeUnknown unless no attempt can have taken effect.
 func callPurges[Request proto.Message, Response any](ctx context.Context, client *Client, method purgesMethod[Request, Response],
 	request Request,
@@ -56,9 +58,19 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
 	var addresses []string
+	fence, sealSpans := pb.FindFenceField(request)
 	for timeout, mayHaveApplied := purgeAttemptTimeout, false; ; addresses = addresses[1:] {
 		if len(addresses) == 0 {
 			addresses = client.listRouteAddresses()
+		}
+		if fence != nil && *fence == nil {
+			var err error
+			if *fence, err = callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: sealSpans}); err != nil {
+				if failure, isFailure := errors.AsType[*Error](err); isFailure && mayHaveApplied {
+					err = newUnknownChangeError(failure)
+				}
+				return nil, err
+			}
 		}
 		var receiver peer.Peer // It has an address once the request has been given to a connection.
 		startTime := client.getTime()
@@ -74,9 +86,16 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 			timeout *= 2
 		}
 		failure := decodeFailure(err)
+		switch code := pb.GetErrorCode(err); {
+		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can have had an effect.
+			*fence, mayHaveApplied = nil, len(sealSpans) > 0
+			continue
+		case fence != nil && code == pb.ErrorCode_ERROR_CODE_ABORTED: // A later change has reversed this one.
+			return nil, newUnknownChangeError(failure)
+		}
 		if failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE || failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED {
 			// A change of several shards or records can fail after its first effect.
-			mayHaveApplied = mayHaveApplied || isChange(request) && receiver.Addr != nil && !recipient.IsMismatch(err)
+			mayHaveApplied = mayHaveApplied || fence != nil && receiver.Addr != nil && !recipient.IsMismatch(err)
 			if failure.cause = client.waitForDelay(ctx, purgeRetryDelay); failure.cause == nil {
 				continue
 			}
@@ -86,15 +105,6 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 		}
 		return nil, failure
 	}
-}
-
-// isChange reports whether request changes holds or seals.
-func isChange(request proto.Message) bool {
-	switch request.(type) {
-	case *pb.CreateHoldRequest, *pb.ReleaseHoldRequest, *pb.SealRequest:
-		return true
-	}
-	return false
 }
 
 // decodeFailure classifies the error of one attempt. Only UNAVAILABLE and OVERLOADED permit another.

@@ -23,6 +23,13 @@ type WriteResult struct {
 	AlreadyRun bool
 }
 
+func convertWriteResponse(result *pb.WriteResponse) WriteResult {
+	return WriteResult{
+		CommitTimestamp: Timestamp(result.GetCommitTimestamp()), Cutoff: Timestamp(result.GetCutoff()),
+		PurgeID: strings.Clone(result.GetPurgeId()), AlreadyRun: result.GetAlreadyRun(),
+	}
+}
+
 // Put stores value under key.
 func (client *Client) Put(ctx context.Context, key, value []byte) (WriteResult, error) {
 	var batch Batch
@@ -71,6 +78,13 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 	}
 	requiresClaim := write.Purge.GetRequiresClaim()
 	write.HomePosition = write.FindHomePosition()
+	if write.Purge.GetSeal() {
+		// The caller may reuse its batch. Passing write itself would move every put's request to the heap.
+		client.writeWithSeal(ctx, proto.CloneOf(&pb.WriteRequest{
+			Mutations: write.Mutations, RangeDeletes: write.RangeDeletes, Cutoff: write.Cutoff, Precondition: write.Precondition, Purge: write.Purge,
+		}), done)
+		return
+	}
 	call, err := client.newCall(ctx, &pb.Request{Write: &write}, keyspan.Span{Start: write.GetHomeKey()})
 	if err != nil {
 		done(WriteResult{}, err)
@@ -82,13 +96,9 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 			done(WriteResult{Cutoff: call.cutoff}, err)
 			return
 		}
-		result := response.Write
-		done(WriteResult{
-			CommitTimestamp: Timestamp(result.CommitTimestamp), Cutoff: Timestamp(result.Cutoff),
-			PurgeID: strings.Clone(result.PurgeId), AlreadyRun: result.AlreadyRun,
-		}, nil)
+		done(convertWriteResponse(response.Write), nil)
 	}
-	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 || batch.purge.GetSeal() {
+	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
 		call.dispatch()
 		return
 	}

@@ -18,6 +18,7 @@ var statusCodes = map[ErrorCode]codes.Code{
 	ErrorCode_ERROR_CODE_SEALED:              codes.FailedPrecondition,
 	ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:  codes.OutOfRange,
 	ErrorCode_ERROR_CODE_ABORTED:             codes.Aborted,
+	ErrorCode_ERROR_CODE_STALE_FENCE:         codes.Aborted,
 	ErrorCode_ERROR_CODE_CONFLICT:            codes.Aborted,
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED:   codes.PermissionDenied,
 	ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT:      codes.FailedPrecondition, // No generic retry policy repeats this code.

@@ -2,10 +2,12 @@ package access
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/security"
@@ -53,7 +55,13 @@ func (gate *Gate) StoreChange(user string, change *pb.ChangeRoleRequest, done fu
 		}
 		return encoded, nil
 	}
-	gate.options.Directory.UpdateSetting(security.RolesSetting, update, func(failure *pb.Error) { done(result, failure) })
+	fenced := &directory.Change{Fence: change.Fence, Object: fmt.Sprintf("the role %.200q", change.Role.GetName())}
+	gate.options.Directory.ChangeSetting(security.RolesSetting, user, fenced, update, func(failure *pb.Error) {
+		if failure == nil && result == nil { // An earlier attempt has stored the change.
+			result, failure = decodeRoles(gate.options.Directory.GetSetting(security.RolesSetting))
+		}
+		done(result, failure)
+	})
 }
 
 // AnnounceRoles calls done once the reachable nodes have the current roles.

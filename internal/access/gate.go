@@ -33,6 +33,8 @@ type Options struct {
 // version is one value of the roles.
 type version struct {
 	policy *security.Policy
+	// sequence is that of the setting.
+	sequence uint64
 	// unansweredCount is the number of requests in progress that policy admitted.
 	unansweredCount atomic.Int64
 }
@@ -69,7 +71,8 @@ func (gate *Gate) loadRoles(encoded []byte) {
 	if failure != nil {
 		gate.options.Logger.Error("only the user admin has permissions", "error", failure)
 	}
-	if previous := gate.current.Swap(&version{policy: security.NewPolicy(list)}); previous != nil {
+	loaded := &version{policy: security.NewPolicy(list), sequence: gate.options.Directory.GetSettingSequence(security.RolesSetting)}
+	if previous := gate.current.Swap(loaded); previous != nil {
 		gate.replaced = append(gate.replaced, previous)
 		gate.dropAnsweredVersions()
 	}
@@ -120,6 +123,38 @@ func (gate *Gate) GetPolicy(user string) (*security.Policy, *pb.Error) {
 
 // isUnrestricted reports whether no role applies to user. It is empty in a cluster without TLS.
 func isUnrestricted(user string) bool { return user == "" || security.IsReserved(user) }
+
+// GetRolesSequence returns the version of the roles that apply to user, or zero if none do. It may run on any goroutine.
+func (gate *Gate) GetRolesSequence(user string) uint64 {
+	if isUnrestricted(user) {
+		return 0
+	}
+	return gate.current.Load().sequence
+}
+
+// AdmitAdministration fails unless user may call method, which needs the role admin. Otherwise revocations wait for
+// the call of release, which may run on any goroutine.
+func (gate *Gate) AdmitAdministration(user, method string) (release func(), failure *pb.Error) {
+	return gate.admitCall(user, func(policy *security.Policy) *pb.Error {
+		return policy.AuthorizeLevel(user, security.LevelAdmin, method)
+	})
+}
+
+func (gate *Gate) admitCall(user string, authorize func(*security.Policy) *pb.Error) (release func(), failure *pb.Error) {
+	if isUnrestricted(user) {
+		return func() {}, nil
+	}
+	policy, failure := gate.GetPolicy(user)
+	if failure == nil {
+		failure = authorize(policy)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	admitting := gate.current.Load()
+	admitting.unansweredCount.Add(1)
+	return func() { admitting.unansweredCount.Add(-1) }, nil
+}
 
 // Serve passes a valid request to serve if user may make it. respond may run on any goroutine.
 func (gate *Gate) Serve(user string, request *pb.Request, respond func(*pb.Response), serve func(*pb.Request, func(*pb.Response))) {

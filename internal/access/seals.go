@@ -1,20 +1,16 @@
 package access
 
-import pb "github.com/wilvane/tidemark/api/tidemarkpb"
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/security"
+)
 
 // AdmitSealChange fails unless user may seal and unseal spans. Otherwise revocations wait for the call of release.
 func (gate *Gate) AdmitSealChange(user string, spans []*pb.Span) (release func(), failure *pb.Error) {
-	if isUnrestricted(user) {
-		return func() {}, nil
-	}
-	policy, failure := gate.GetPolicy(user)
-	for index := 0; index < len(spans) && failure == nil; index++ {
-		failure = policy.AuthorizeSeal(user, spans[index].GetKeySpan())
-	}
-	if failure != nil {
-		return nil, failure
-	}
-	admitting := gate.current.Load()
-	admitting.unansweredCount.Add(1)
-	return func() { admitting.unansweredCount.Add(-1) }, nil
+	return gate.admitCall(user, func(policy *security.Policy) (denial *pb.Error) {
+		for index := 0; index < len(spans) && denial == nil; index++ {
+			denial = policy.AuthorizeSeal(user, spans[index].GetKeySpan())
+		}
+		return denial
+	})
 }

@@ -25,8 +25,8 @@ const probeInterval = time.Second
 var readOnlyMethod = regexp.MustCompile(`/(Get|List|Check)\w*$`)
 
 // failoverConnection sends each call to an endpoint that has just answered a probe. It repeats a
-// read-only call if that endpoint fails. Any other call is sent once, because a paused node could
-// otherwise apply its copy after later commands. It is safe for concurrent use.
+// read-only call if that endpoint fails. Any other call is sent once. A change carries a fence, so that
+// a paused node cannot apply it after later commands. It is safe for concurrent use.
 type failoverConnection struct {
 	addresses []string
 	endpoints []*grpc.ClientConn
@@ -128,6 +128,22 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 	if err != nil {
 		return err
 	}
+	field, sealSpans := pb.FindFenceField(request)
+	if field == nil {
+		return connection.sendCall(ctx, method, request, response, options...)
+	}
+	for {
+		*field = &pb.Fence{}
+		if err := connection.sendCall(ctx, pb.Purges_GetFence_FullMethodName, &pb.GetFenceRequest{SealSpans: sealSpans}, *field); err != nil {
+			return err
+		}
+		if err := connection.sendCall(ctx, method, request, response, options...); pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
+			return err
+		}
+	}
+}
+
+func (connection *failoverConnection) sendCall(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	for {
 		endpoint, err := connection.selectEndpoint(ctx)
 		if err != nil {

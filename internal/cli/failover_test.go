@@ -25,7 +25,7 @@ func connectToFakeNodes(t *testing.T, handlers ...endpointHandler) pb.PurgesClie
 		require.NoError(t, err)
 		server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			method, _ := grpc.MethodFromServerStream(stream)
-			if err := handle(stream.Context(), method == pb.KeyValue_GetRoutes_FullMethodName); err != nil {
+			if err := handle(stream.Context(), method == pb.KeyValue_GetRoutes_FullMethodName || method == pb.Purges_GetFence_FullMethodName); err != nil {
 				return err
 			}
 			return stream.SendMsg(&emptypb.Empty{})

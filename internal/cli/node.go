@@ -20,6 +20,8 @@ import (
 // fleetPollInterval separates the checks of a command that waits for the cluster.
 const fleetPollInterval = 250 * time.Millisecond
 
+const unconfirmedListWarning = "Warning: the directory shard does not answer, so this list may lack recent changes."
+
 func init() { registerCommand(groupOps, newNodeCommand) }
 
 // fleetRunner is the body of a command that uses the Fleet service.
@@ -114,6 +116,9 @@ func (app *app) printNodeList(ctx context.Context, fleet pb.FleetClient, isSelec
 	list, err := callFleet(ctx, app, fleet.ListNodes, &pb.ListNodesRequest{})
 	if err != nil {
 		return err
+	}
+	if list.IsUnconfirmed {
+		app.printProgress(unconfirmedListWarning)
 	}
 	list.Nodes = slices.DeleteFunc(list.Nodes, func(node *pb.NodeInfo) bool { return !isSelected(node) })
 	return app.printResult(list, func(writer io.Writer) {

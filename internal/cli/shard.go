@@ -55,6 +55,9 @@ func listVoterIDs(descriptor *pb.ShardDescriptor) (nodeIDs []uint32) {
 
 func (app *app) listShards(ctx context.Context, fleet pb.FleetClient, isSelected func(*pb.ShardDescriptor) bool) ([]*pb.ShardInfo, error) {
 	list, err := callFleet(ctx, app, fleet.ListShards, &pb.ListShardsRequest{})
+	if list.GetIsUnconfirmed() {
+		app.printProgress(unconfirmedListWarning)
+	}
 	return slices.DeleteFunc(list.GetShards(), func(shard *pb.ShardInfo) bool { return !isSelected(shard.Route.Shard) }), err
 }
 

@@ -166,11 +166,8 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 		directory.executeOrder(request.Order, respondWithError)
 	case request.Offer != nil:
 		directory.balancer.handleOffer(request.Offer, respond)
-	case request.Drain.GetCancel():
-		directory.setDraining(false)
-		respondWithError(nil)
 	case request.Drain != nil:
-		directory.Drain(request.Drain.Force, respondWithError)
+		directory.handleDrain(request.Drain, respondWithError)
 	default:
 		respondWithError(newInvalidError("node %d does not support the request", directory.options.NodeID))
 	}

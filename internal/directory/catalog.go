@@ -22,6 +22,7 @@ const (
 	kindShard
 	kindSetting
 	kindCopysets
+	kindFences
 )
 
 // recordKey identifies what a record describes.
@@ -41,6 +42,8 @@ func getRecordKey(record *directorypb.Record) recordKey {
 		return recordKey{kind: kindSetting, name: record.Setting.Name}
 	case record.Copysets != nil:
 		return recordKey{kind: kindCopysets}
+	case record.Fences != nil:
+		return recordKey{kind: kindFences}
 	default:
 		return recordKey{kind: kindCluster}
 	}
@@ -56,6 +59,8 @@ func (key recordKey) getRowKey() []byte {
 		return []byte(rowPrefix + "setting/" + key.name)
 	case kindCopysets:
 		return []byte(rowPrefix + "copysets")
+	case kindFences:
+		return []byte(rowPrefix + "fences")
 	default:
 		return []byte(rowPrefix + "cluster")
 	}

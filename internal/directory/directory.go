@@ -83,6 +83,7 @@ type Directory struct {
 	watchers      map[string][]func(value []byte)
 	isDraining    bool
 	search        serviceSearch
+	changes       changeState
 
 	admission      admissionState
 	loggedState    pb.NodeState
@@ -107,6 +108,7 @@ func Open(options Options) (*Directory, error) {
 		hints:         map[identity.ShardID]*directorypb.LeaderHint{},
 		seedAddresses: map[identity.NodeID]string{},
 		watchers:      map[string][]func([]byte){},
+		changes:       newChangeState(),
 		meter:         newUsageMeter(options.Loop),
 	}
 	directory.cacheFile = &cacheFile{directory: directory}

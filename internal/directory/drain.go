@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,12 +28,29 @@ func (directory *Directory) DrainNode(request *pb.DrainNodeRequest, done func(*p
 	})
 }
 
+func (directory *Directory) describeDrain() string {
+	return fmt.Sprintf("the drain of node %d", directory.options.NodeID)
+}
+
+func (directory *Directory) handleDrain(request *pb.DrainNodeRequest, done func(*pb.Error)) {
+	directory.admitLocalChange(&Change{Fence: request.Fence, Object: directory.describeDrain()}, func(failure *pb.Error) {
+		switch {
+		case failure != nil:
+			done(failure)
+		case request.Cancel:
+			directory.setDraining(false)
+			done(nil)
+		default:
+			directory.Drain(request.Force, done)
+		}
+	})
+}
+
 // Drain moves this node's leaderships away, and keeps them away until the process ends. Unless
 // force is set, it refuses if a shard would have no quorum without this node. done runs once
 // no leadership is left that another node could take, or with an error after 5 seconds.
 func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 	options := &directory.options
-	wasDraining := directory.isDraining
 	if force {
 		directory.setDraining(true)
 		directory.waitForDrain(options.Loop.GetMonotonicTime()+drainTimeout, done)
@@ -41,9 +59,15 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 	// Summaries show the flag before this node asks for its peers', so that of two concurrent drains
 	// at least one sees the other.
 	directory.isDraining = true
+	object := directory.describeDrain()
+	token := directory.changes.localTokens[object]
 	directory.collectSummaries(listPeers(options.Store.ListReplicas(), options.NodeID), func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
+		if directory.changes.localTokens[object] != token {
+			done(newSupersededError(object))
+			return
+		}
 		if failure := directory.checkQuorums(summaries); failure != nil {
-			directory.setDraining(wasDraining)
+			directory.setDraining(directory.changes.isDrainAccepted)
 			done(failure)
 			return
 		}
@@ -52,7 +76,7 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 }
 
 func (directory *Directory) setDraining(isDraining bool) {
-	directory.isDraining = isDraining
+	directory.isDraining, directory.changes.isDrainAccepted = isDraining, isDraining
 	directory.applyClusterState()
 }
 

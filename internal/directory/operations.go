@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,11 +37,7 @@ func (directory *Directory) Register(token, address, zone string, maxVersion uin
 // changeRecords makes a request that writes, and brings this node's copy up to date.
 func (directory *Directory) changeRecords(request *directorypb.ServiceRequest, done func(*pb.Error)) {
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
-		if response.Error != nil {
-			done(response.Error)
-			return
-		}
-		directory.Sync(done)
+		directory.waitForSequence(response.Sequence, response.Error, done)
 	})
 }
 
@@ -52,13 +49,15 @@ func (directory *Directory) FinalizeVersion(version uint32, done func(*pb.Error)
 
 // SetNodeState begins or cancels the removal of a node, or declares its disk destroyed.
 func (directory *Directory) SetNodeState(request *pb.SetNodeStateRequest, done func(*pb.Error)) {
-	directory.changeRecords(&directorypb.ServiceRequest{SetNodeState: request}, done)
+	change := &Change{Fence: request.Fence, Object: fmt.Sprintf("the state of node %d", request.NodeId)}
+	directory.changeRecords(&directorypb.ServiceRequest{SetNodeState: request, Change: change}, done)
 }
 
 // MoveReplica starts to move a shard's replica from one node to another. Balancing then leaves the
 // shard alone for an hour, or until the directory's leader changes.
 func (directory *Directory) MoveReplica(request *pb.MoveReplicaRequest, done func(*pb.Error)) {
-	directory.changeRecords(&directorypb.ServiceRequest{MoveReplica: request}, done)
+	change := &Change{Fence: request.Fence, Object: fmt.Sprintf("the placement of shard %d", request.ShardId)}
+	directory.changeRecords(&directorypb.ServiceRequest{MoveReplica: request, Change: change}, done)
 }
 
 // PreSplit starts or continues to split at keys, which are sorted and distinct, and to spread the
@@ -66,6 +65,19 @@ func (directory *Directory) MoveReplica(request *pb.MoveReplicaRequest, done fun
 func (directory *Directory) PreSplit(keys [][]byte, done func(*pb.PreSplitResponse, *pb.Error)) {
 	request := &directorypb.ServiceRequest{PreSplit: &pb.PreSplitRequest{Keys: keys}}
 	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) { done(response.PreSplit, response.Error) })
+}
+
+// ConfirmRecords is SyncRecords for a reader that falls back to the node's copy. It reports whether that is current.
+func (directory *Directory) ConfirmRecords(done func(isConfirmed bool)) {
+	isDone := false
+	finish := func(isConfirmed bool) {
+		if !isDone {
+			isDone = true
+			done(isConfirmed)
+		}
+	}
+	directory.options.Loop.Schedule(summaryTimeout, func() { finish(false) })
+	directory.syncRecords(summaryTimeout, func(failure *pb.Error) { finish(failure == nil) })
 }
 
 // ListNodeStatuses describes every node in ID order. If the directory is unavailable, it asks
@@ -142,7 +154,8 @@ func (directory *Directory) SplitShard(key []byte, done func(*pb.Error)) {
 }
 
 // TransferLeader makes node the leader of a shard, until balancing or a failure changes it.
-func (directory *Directory) TransferLeader(shardID identity.ShardID, node identity.NodeID, done func(*pb.Error)) {
+func (directory *Directory) TransferLeader(request *pb.TransferLeaderRequest, done func(*pb.Error)) {
+	shardID, node := identity.ShardID(request.ShardId), identity.NodeID(request.NodeId)
 	directory.Sync(func(*pb.Error) {
 		route := directory.GetRoute(shardID)
 		if route == nil {
@@ -154,7 +167,7 @@ func (directory *Directory) TransferLeader(shardID identity.ShardID, node identi
 			return
 		}
 		directory.orderLeader(func() (*pb.Route, *directorypb.ShardOrder) {
-			return directory.GetRoute(shardID), &directorypb.ShardOrder{LeaderNodeId: uint32(node)}
+			return directory.GetRoute(shardID), &directorypb.ShardOrder{LeaderNodeId: request.NodeId, Fence: request.Fence}
 		}, done)
 	})
 }

@@ -1,11 +1,20 @@
 package directory
 
 import (
+	"fmt"
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/routing"
 )
+
+// finalOrderCodes are the failures of an order that a retry cannot overcome.
+var finalOrderCodes = []pb.ErrorCode{
+	pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_STALE_FENCE,
+	pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+}
 
 // orderLeader sends an order to a shard's leader, with retries. Before each attempt, prepare
 // returns the shard's route and a new order, or a nil order if nothing is left to do.
@@ -15,7 +24,7 @@ func (directory *Directory) orderLeader(prepare func() (*pb.Route, *directorypb.
 	finishAttempt := func(failure *pb.Error) {
 		if failure == nil {
 			directory.Sync(func(*pb.Error) { done(nil) })
-		} else if failure.Code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT || !call.scheduleRetry(failure, attempt) {
+		} else if slices.Contains(finalOrderCodes, failure.Code) || !call.scheduleRetry(failure, attempt) {
 			done(failure)
 		}
 	}
@@ -55,6 +64,18 @@ func (directory *Directory) executeOrder(order *directorypb.ShardOrder, done fun
 		refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "not the leader")
 	case route.Shard.Generation != order.Generation:
 		refuse(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the descriptor has changed")
+	case order.Fence != nil:
+		change := &Change{Fence: order.Fence, Object: fmt.Sprintf("the leadership of shard %d", shardID)}
+		directory.admitLocalChange(change, func(failure *pb.Error) {
+			switch {
+			case failure != nil:
+				done(failure)
+			case options.Store.GetRoute(shardID).GetTerm() != route.Term: // Another leader may have executed a later order.
+				refuse(pb.ErrorCode_ERROR_CODE_NOT_LEADER, "the leader has changed")
+			default:
+				directory.executeOrder(&directorypb.ShardOrder{ShardId: order.ShardId, Generation: order.Generation, LeaderNodeId: order.LeaderNodeId}, done)
+			}
+		})
 	case order.AddNodeId != 0 && !IsActive(directory.GetNode(identity.NodeID(order.AddNodeId))):
 		done(newInvalidError("node %d is not active, and cannot receive a replica", order.AddNodeId))
 	case order.AddNodeId != 0:

@@ -224,7 +224,9 @@ func TestOperatorSplitsMovesAndTransfers(t *testing.T) {
 	require.Equal(t, voters.Replace(voters[0], target.id), placement.GetVoters(cluster.listDescriptors()[2]))
 
 	transfer := func(to identity.NodeID) *pb.Error {
-		return cluster.run(via, func(via *directory.Directory, done func(*pb.Error)) { via.TransferLeader(shardID, to, done) })
+		return cluster.run(via, func(via *directory.Directory, done func(*pb.Error)) {
+			via.TransferLeader(&pb.TransferLeaderRequest{ShardId: uint64(shardID), NodeId: uint32(to)}, done)
+		})
 	}
 	require.Contains(t, transfer(voters[0]).GetMessage(), "is not a voter")
 	require.Nil(t, transfer(target.id))

@@ -203,11 +203,7 @@ func (service *service) runTick() {
 }
 
 func (service *service) handleRequest(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
-	submit := func(apply func(*transaction) *pb.Error) {
-		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
-			return &directorypb.ServiceResponse{Error: apply(transaction)}
-		}})
-	}
+	submit := func(apply func(*transaction) *pb.Error) { service.submitChange(request.Change, apply, respond) }
 	switch {
 	// A change of a node's state needs every summary. The caller of a new service retries until they are there.
 	case !service.isServing(), request.SetNodeState != nil && !service.hasAllReports():
@@ -235,7 +231,9 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 		}})
 	case request.ReadSetting != "":
 		service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
-			return &directorypb.ServiceResponse{Setting: transaction.get(getSettingKey(request.ReadSetting))}
+			response := transaction.checkChange(request.Change)
+			response.Setting = transaction.get(getSettingKey(request.ReadSetting))
+			return response
 		}})
 	case request.SetNodeState != nil:
 		submit(func(transaction *transaction) *pb.Error {
@@ -246,13 +244,15 @@ func (service *service) handleRequest(request *directorypb.ServiceRequest, respo
 	case request.PreSplit != nil:
 		respond(service.mover.handlePreSplit(request.PreSplit.Keys))
 	case request.MoveReplica != nil:
-		respond(&directorypb.ServiceResponse{Error: service.mover.moveReplica(request.MoveReplica)})
+		service.submitMove(request, respond)
 	case request.ListSummaries:
 		respond(service.listSummaries())
 	case request.GetErasureEvidence:
 		service.collectErasureEvidence(respond)
 	case request.ListUsages:
 		respond(service.listUsages())
+	case request.ReadSequence, request.Change != nil:
+		submit(func(*transaction) *pb.Error { return nil })
 	default:
 		respond(&directorypb.ServiceResponse{Error: newInvalidError("node %d does not support the directory request", service.options.NodeID)})
 	}
@@ -302,6 +302,9 @@ func (service *service) writeQueued() {
 			return
 		}
 		for index, operation := range operations {
+			if responses[index] != nil {
+				responses[index].Sequence = transaction.lastSequence
+			}
 			if operation.respond != nil {
 				operation.respond(responses[index])
 			}
@@ -355,7 +358,7 @@ func encodeRecord(record *directorypb.Record) []byte {
 
 func (service *service) applyRecord(record *directorypb.Record) {
 	service.catalog.put(record)
-	if record.Copysets == nil {
+	if record.Copysets == nil && record.Fences == nil {
 		service.encodedRecords.put(getRecordKey(record), record.Sequence, encodeRecord(record))
 	}
 	if node := record.Node; node != nil {

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"slices"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -21,55 +22,99 @@ func (directory *Directory) WatchSetting(name string, watcher func(value []byte)
 	watcher(directory.GetSetting(name))
 }
 
+// GetSettingSequence returns the version of the node's copy of a setting, or zero if it was never written.
+func (directory *Directory) GetSettingSequence(name string) uint64 {
+	return directory.catalog.records.get(getSettingKey(name)).GetSequence()
+}
+
 // SyncSetting calls done once the node has a value of the setting that was current after the call began.
 // Sync alone does not ensure that, because a deposed leader may still answer reports.
 func (directory *Directory) SyncSetting(name string, done func(*pb.Error)) {
-	directory.callService(&directorypb.ServiceRequest{ReadSetting: name}, callTimeout, func(response *directorypb.ServiceResponse) {
-		isCurrent := func() bool {
-			return directory.catalog.records.get(getSettingKey(name)).GetSequence() >= response.Setting.GetSequence()
+	directory.readSetting(name, nil, func(_ bool, failure *pb.Error) { done(failure) })
+}
+
+// readSetting is SyncSetting that also checks change, and reports whether an earlier attempt has applied it.
+func (directory *Directory) readSetting(name string, change *Change, done func(isRepeated bool, failure *pb.Error)) {
+	request := &directorypb.ServiceRequest{ReadSetting: name, Change: change}
+	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
+		directory.waitForSequence(response.Setting.GetSequence(), response.Error, func(failure *pb.Error) { done(response.IsRepeated, failure) })
+	})
+}
+
+// UpdateSetting is ChangeSetting for an update that no user has requested.
+func (directory *Directory) UpdateSetting(name string, update func(old []byte) ([]byte, *pb.Error), done func(*pb.Error)) {
+	directory.ChangeSetting(name, "", nil, update, done)
+}
+
+// ChangeSetting atomically replaces a setting with the result of update; an empty result unsets it. update may run
+// several times, also on its own earlier result, so it must be idempotent. It does not run if an earlier attempt has
+// applied change, which may be nil. On success this node has the new value, and the others have it within a report interval.
+//
+// The node runs one update of a setting at a time for each principal, so that none can outnumber the others' attempts.
+func (directory *Directory) ChangeSetting(name, principal string, change *Change, update func(old []byte) ([]byte, *pb.Error),
+	done func(*pb.Error),
+) {
+	key, queues := settingQueueKey{name, principal}, directory.changes.settingQueues
+	next := &settingUpdate{leaderCall: directory.newLeaderCall(callTimeout), key: key, change: change, update: update, done: done}
+	if queues[key] = append(queues[key], next); len(queues[key]) == 1 {
+		next.runAttempt()
+	}
+}
+
+type settingQueueKey struct{ name, principal string }
+
+// settingUpdate is one call of ChangeSetting.
+type settingUpdate struct {
+	*leaderCall
+	key    settingQueueKey
+	change *Change
+	update func(old []byte) ([]byte, *pb.Error)
+	done   func(*pb.Error)
+}
+
+func (call *settingUpdate) runAttempt() {
+	directory, name := call.directory, call.key.name
+	finishUnlessRetried := func(failure *pb.Error, retriedCode pb.ErrorCode) {
+		if failure.GetCode() != retriedCode || !call.scheduleRetry(failure, call.runAttempt) {
+			call.finish(failure)
 		}
-		if response.Error != nil || isCurrent() {
-			done(response.Error)
+	}
+	directory.readSetting(name, call.change, func(isRepeated bool, failure *pb.Error) {
+		if failure != nil || isRepeated {
+			call.finish(failure)
 			return
 		}
-		directory.Sync(func(failure *pb.Error) {
-			if failure == nil && !isCurrent() {
-				failure = newUnavailableError("the directory's leader changed while setting %q was read", name)
-			}
-			done(failure)
+		value, failure := call.update(directory.GetSetting(name))
+		if failure != nil {
+			finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+			return
+		}
+		request := &directorypb.SetSettingRequest{
+			Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: directory.GetSettingSequence(name),
+		}
+		directory.changeRecords(&directorypb.ServiceRequest{SetSetting: request, Change: call.change}, func(failure *pb.Error) {
+			finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_CONFLICT)
 		})
 	})
 }
 
-// UpdateSetting atomically replaces a setting with the result of update; an empty result unsets
-// it. update may run several times, also on its own earlier result, so it must be idempotent. On
-// success this node has the new value, and the others have it within a report interval.
-func (directory *Directory) UpdateSetting(name string, update func(old []byte) ([]byte, *pb.Error), done func(*pb.Error)) {
-	call := directory.newLeaderCall(callTimeout)
-	var attempt func()
-	attempt = func() {
-		directory.Sync(func(failure *pb.Error) {
-			if failure != nil {
-				done(failure)
-				return
+// finish ends the call, and starts the next one of its queue.
+func (call *settingUpdate) finish(failure *pb.Error) {
+	queues, loop := call.directory.changes.settingQueues, call.directory.options.Loop
+	if remaining := slices.Delete(queues[call.key], 0, 1); len(remaining) == 0 {
+		delete(queues, call.key)
+	} else {
+		queues[call.key] = remaining
+		next := remaining[0]
+		loop.Post(func() {
+			if loop.GetMonotonicTime() < next.deadline {
+				next.runAttempt()
+			} else {
+				next.finish(newUnavailableError("the user's earlier changes of setting %q took over %v", next.key.name, callTimeout))
 			}
-			old := directory.catalog.records.get(getSettingKey(name))
-			value, failure := update(old.GetSetting().GetValue())
-			if failure != nil {
-				if failure.Code != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || !call.scheduleRetry(failure, attempt) {
-					done(failure)
-				}
-				return
-			}
-			request := &directorypb.SetSettingRequest{Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: old.GetSequence()}
-			directory.changeRecords(&directorypb.ServiceRequest{SetSetting: request}, func(failure *pb.Error) {
-				if failure.GetCode() != pb.ErrorCode_ERROR_CODE_CONFLICT || !call.scheduleRetry(failure, attempt) {
-					done(failure)
-				}
-			})
 		})
 	}
-	attempt()
+	call.done(failure)
 }
 
 func (transaction *transaction) setSetting(request *directorypb.SetSettingRequest) *pb.Error {

@@ -80,23 +80,31 @@ func (service *Service) observePolicy(value []byte) {
 	options.Store.SetGCPolicy(policy)
 }
 
+// policyCaller is who requests an update of the policy. It is zero for the cluster's own updates.
+type policyCaller struct {
+	principal string
+	change    *directory.Change
+}
+
 // updatePolicy atomically changes the policy, whose next version is already set. change must be
 // idempotent. On success service.policy includes the change.
-func (service *Service) updatePolicy(change func(*shardpb.GCPolicy) *pb.Error, done func(*pb.Error)) {
-	service.attemptPolicyUpdate(change, service.options.Loop.GetMonotonicTime()+firstPolicyTimeout, done)
+func (service *Service) updatePolicy(caller policyCaller, change func(*shardpb.GCPolicy) *pb.Error, done func(*pb.Error)) {
+	service.attemptPolicyUpdate(caller, change, service.options.Loop.GetMonotonicTime()+firstPolicyTimeout, done)
 }
 
 // attemptPolicyUpdate repeats itself until deadline while the first policy waits for the nodes' reports.
-func (service *Service) attemptPolicyUpdate(change func(*shardpb.GCPolicy) *pb.Error, deadline time.Duration, done func(*pb.Error)) {
+func (service *Service) attemptPolicyUpdate(caller policyCaller, change func(*shardpb.GCPolicy) *pb.Error, deadline time.Duration,
+	done func(*pb.Error),
+) {
 	options, isTooEarly := &service.options, false
 	finish := func(failure *pb.Error) {
 		if isTooEarly && options.Loop.GetMonotonicTime() < deadline {
-			options.Loop.Schedule(policyTickInterval, func() { service.attemptPolicyUpdate(change, deadline, done) })
+			options.Loop.Schedule(policyTickInterval, func() { service.attemptPolicyUpdate(caller, change, deadline, done) })
 		} else {
 			done(failure)
 		}
 	}
-	options.Directory.UpdateSetting(policySettingName, func(old []byte) ([]byte, *pb.Error) {
+	options.Directory.ChangeSetting(policySettingName, caller.principal, caller.change, func(old []byte) ([]byte, *pb.Error) {
 		policy := new(shardpb.GCPolicy)
 		if err := policy.UnmarshalVT(old); err != nil {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "decode the GC policy: %v", err)
@@ -146,7 +154,9 @@ func (service *Service) runPolicyTick() {
 	current, now := getPolicyRetention(service.policy), options.Loop.GetMonotonicTime()
 	isDue := func(record *shardpb.HoldRecord) bool { return service.holds.getDueTime(record, now) > 0 }
 	if selectRetention(current, options.Directory.ListNodes()) != current || slices.ContainsFunc(service.policy.GetHolds(), isDue) {
-		service.holds.runExclusively(holdTask{kind: taskUpdate}, func(done func(*pb.Error)) { service.updatePolicy(service.expireHolds, done) })
+		service.holds.runExclusively(holdTask{kind: taskUpdate}, func(done func(*pb.Error)) {
+			service.updatePolicy(policyCaller{}, service.expireHolds, done)
+		})
 	}
 	for _, record := range service.policy.GetHolds() {
 		service.maintainHold(record.Hold)

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"fmt"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -72,7 +73,9 @@ func ValidateHold(request *pb.CreateHoldRequest) *pb.Error {
 // CreateHold creates or renews the hold of a valid request. After an error other than a refusal the hold
 // may exist as pending; the directory's leader then completes it.
 func (service *Service) CreateHold(request *pb.CreateHoldRequest, owner HoldOwner, done func(*pb.Hold, *pb.Error)) {
-	service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error { return service.putHold(policy, request, owner) }, func(failure *pb.Error) {
+	caller := newHoldCaller(owner.Principal, request.Name, request.Fence)
+	caller.change.BarrierObject = describeHoldBarrier(owner.Principal)
+	service.updatePolicy(caller, func(policy *shardpb.GCPolicy) *pb.Error { return service.putHold(policy, request, owner) }, func(failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 		} else {
@@ -157,7 +160,7 @@ func (service *Service) activateHold(requested *pb.Hold, done func(*pb.Hold, *pb
 			finish(failure)
 			return
 		}
-		service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error {
+		service.updatePolicy(policyCaller{principal: logged.Hold.Principal}, func(policy *shardpb.GCPolicy) *pb.Error {
 			resolveHold(policy, logged, threshold)
 			return nil
 		}, finish)
@@ -175,19 +178,49 @@ func resolveHold(policy *shardpb.GCPolicy, logged *shardpb.HoldRecord, threshold
 	}
 }
 
-// ReleaseHold ends the hold with the given name if authorize permits it, and calls done with that hold,
-// or with nil if there is none. The shards follow within seconds.
-func (service *Service) ReleaseHold(name string, authorize func(*pb.Hold) *pb.Error, done func(*pb.Hold, *pb.Error)) {
-	var released *pb.Hold
-	service.updatePolicy(func(policy *shardpb.GCPolicy) *pb.Error {
-		record := findHold(policy, name)
-		if record == nil {
-			return nil
-		}
-		released = record.Hold
-		removeHold(policy, record)
-		return authorize(released)
-	}, func(failure *pb.Error) { done(released, failure) })
+// ReleaseHold ends a hold for principal if authorize permits it, and calls done with that hold, or with nil if there is none.
+// If an earlier attempt has released it, the hold has only its name. The shards follow within seconds.
+func (service *Service) ReleaseHold(request *pb.ReleaseHoldRequest, principal string, authorize func(*pb.Hold) *pb.Error,
+	done func(*pb.Hold, *pb.Error),
+) {
+	released, absence := &pb.Hold{Name: request.Name}, newInvalidError("no hold has the name")
+	release := func(handleAbsence func()) {
+		service.updatePolicy(newHoldCaller(principal, request.Name, request.Fence), func(policy *shardpb.GCPolicy) *pb.Error {
+			record := findHold(policy, request.Name)
+			if record == nil {
+				return absence
+			}
+			released = record.Hold
+			removeHold(policy, record)
+			return authorize(released)
+		}, func(failure *pb.Error) {
+			if failure == absence {
+				handleAbsence()
+			} else {
+				done(released, failure)
+			}
+		})
+	}
+	// Anyone may release an unknown name, so that leaves the policy alone, and fences only the principal's own creations.
+	// One of them may commit before the barrier does.
+	release(func() {
+		barrier := &directory.Change{Fence: request.Fence, Object: describeHoldBarrier(principal), IsBarrier: true}
+		service.options.Directory.RecordChange(barrier, func(failure *pb.Error) {
+			if failure != nil {
+				done(nil, failure)
+			} else {
+				release(func() { done(nil, nil) })
+			}
+		})
+	})
+}
+
+func newHoldCaller(principal, name string, fence *pb.Fence) policyCaller {
+	return policyCaller{principal, &directory.Change{Fence: fence, Object: fmt.Sprintf("the hold %.200q", name)}}
+}
+
+func describeHoldBarrier(principal string) string {
+	return fmt.Sprintf("the unknown holds of user %q", principal)
 }
 
 // FenceHoldReleases succeeds once each ReleaseHold that is in progress has either committed or must call authorize again.
@@ -197,7 +230,7 @@ func (service *Service) FenceHoldReleases(done func(*pb.Error)) {
 		if failure != nil || len(service.ListHolds()) == 0 {
 			done(failure)
 		} else {
-			service.updatePolicy(func(*shardpb.GCPolicy) *pb.Error { return nil }, done)
+			service.updatePolicy(policyCaller{}, func(*shardpb.GCPolicy) *pb.Error { return nil }, done)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -12,18 +13,15 @@ import (
 	"github.com/wilvane/tidemark/internal/store"
 )
 
-const (
-	// sealCutoffTimeout replaces the cutoff timeout. A late cutoff covers no further put of a sealed span.
-	sealCutoffTimeout = 10 * time.Second
-	// maxSealAttemptCount bounds the races that one request loses against opposite changes.
-	maxSealAttemptCount = 10
-)
+// sealCutoffTimeout replaces the cutoff timeout. A late cutoff covers no further put of a sealed span.
+const sealCutoffTimeout = 10 * time.Second
 
 // sealChange logs one change of seals on all of its shards. journal/seals.md has the design.
 //
-// A delayed attempt must not reverse a change that follows its call. So each attempt fixes a fence, and only then
-// checks that the call has no result yet. Whatever follows the call is therefore logged above the fence, and the shards
-// refuse the attempt.
+// A delayed attempt must not reverse a change that follows its call. Its fence is a default cutoff that the caller fixed
+// first, so whatever follows the call is logged above the fence, and the shards refuse the attempt. For a request without
+// one, the node fixes a fence, and only then checks that the call has no result yet. It never fixes a second one, because
+// the caller may have gone.
 type sealChange struct {
 	service   *Service
 	isRemoval bool
@@ -32,9 +30,10 @@ type sealChange struct {
 	// checksLimits applies the purge limits before anything is sealed.
 	checksLimits bool
 	// Either done gets a timestamp at or above every put in the sealed spans, or respond gets a failure or the ID's result.
-	done         func(hlc.Timestamp)
-	respond      store.Responder
-	attemptCount int
+	done           func(hlc.Timestamp)
+	respond        store.Responder
+	fence          uint64
+	hasCallerFence bool
 }
 
 // findSealCutoff returns a default cutoff of spans, or a retryable failure.
@@ -58,76 +57,121 @@ func (change *sealChange) respondIfFailed(failure *pb.Error) bool {
 	return failure != nil
 }
 
-func (change *sealChange) runAttempt() {
-	if change.attemptCount++; change.attemptCount > maxSealAttemptCount {
-		change.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"other calls changed the seals of a shard during %d attempts", maxSealAttemptCount))
-		return
-	}
-	change.service.findSealCutoff(change.write.RangeDeletes, func(fence uint64, failure *pb.Error) {
+// start runs the change under fence, or else under one that the node fixes now.
+func (change *sealChange) start(fence *pb.Fence) {
+	change.service.findSealCutoff(change.write.RangeDeletes, func(now uint64, failure *pb.Error) {
+		change.fence, change.hasCallerFence = cmp.Or(fence.GetToken(), now), fence.GetToken() != 0
 		switch {
 		case change.respondIfFailed(failure):
 		case change.write.Id == nil:
-			change.admitChange(fence)
+			change.admitChange(now)
 		default:
 			change.service.options.Coordinator.FindResult(change.write, func(result *pb.Response, failure *pb.Error) {
 				if result != nil {
 					change.respond(result)
 				} else if !change.respondIfFailed(failure) {
-					change.admitChange(fence)
+					change.admitChange(now)
 				}
 			})
 		}
 	})
 }
 
-func (change *sealChange) admitChange(fence uint64) {
+func (change *sealChange) admitChange(now uint64) {
 	if !change.checksLimits {
-		change.logChange(fence)
+		change.applyChange()
 		return
 	}
-	change.service.checkWriteLimits(change.write, fence, func(failure *pb.Error) {
-		if change.checksLimits = false; !change.respondIfFailed(failure) {
-			change.logChange(fence)
+	change.service.checkWriteLimits(change.write, now, func(failure *pb.Error) {
+		if !change.respondIfFailed(failure) {
+			change.applyChange()
 		}
 	})
 }
 
-func (change *sealChange) logChange(fence uint64) {
-	coordinator, spans := change.service.options.Coordinator, change.write.RangeDeletes
-	finish := func(timestamp hlc.Timestamp, failure *pb.Error) {
-		if failure == nil {
-			change.done(timestamp)
-		} else {
-			change.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"the span may be partly sealed; repeat the call: %s", failure.Message))
+func (change *sealChange) applyChange() {
+	change.logChange(func(logged hlc.Timestamp) {
+		if change.isRemoval {
+			change.done(logged)
+			return
 		}
-	}
-	command := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.isRemoval, Fence: fence}
-	coordinator.LogSealChange(change.write.Purge.GetPrincipal(), command, func(logged hlc.Timestamp, failure *pb.Error) {
+		change.service.options.Coordinator.WaitForPreparedPuts(change.write.RangeDeletes, logged, func(timestamp hlc.Timestamp, failure *pb.Error) {
+			if !change.respondIfFailed(convertSealFailure(failure)) {
+				change.done(timestamp)
+			}
+		})
+	})
+}
+
+// logChange calls done once every shard has applied the change, with the highest of their timestamps, or responds.
+func (change *sealChange) logChange(done func(hlc.Timestamp)) {
+	command := &shardpb.ChangeSeals{Spans: change.write.RangeDeletes, IsRemoval: change.isRemoval, Fence: change.fence}
+	change.service.options.Coordinator.LogSealChange(change.write.Purge.GetPrincipal(), command, func(logged hlc.Timestamp, failure *pb.Error) {
 		switch {
 		case failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
-			change.runAttempt()
-		case failure != nil || change.isRemoval:
-			finish(logged, failure)
+			change.handleRefusal(failure)
+		case !change.respondIfFailed(convertSealFailure(failure)):
+			done(logged)
+		}
+	})
+}
+
+func convertSealFailure(failure *pb.Error) *pb.Error {
+	if failure == nil {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the span may be partly sealed; repeat the call: %s", failure.Message)
+}
+
+// handleRefusal responds after a shard has refused the fence, with the result if another attempt has completed the call.
+func (change *sealChange) handleRefusal(refusal *pb.Error) {
+	coordinator, stale := change.service.options.Coordinator, convertSealFailure(refusal)
+	if change.hasCallerFence {
+		stale = pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "%s", refusal.Message)
+	}
+	// The caller of a purge continues with a new ID, so the old one must not commit later.
+	readResult, cancelsID := coordinator.FindResult, change.hasCallerFence && change.write.Purge.GetSeal()
+	if cancelsID {
+		readResult = coordinator.CancelWrite
+	}
+	if change.write.Id == nil {
+		change.respondIfFailed(stale)
+		return
+	}
+	readResult(change.write, func(result *pb.Response, failure *pb.Error) {
+		switch {
+		case change.respondIfFailed(convertSealFailure(failure)):
+		case result == nil, cancelsID && result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
+			change.respondIfFailed(stale)
 		default:
-			coordinator.WaitForPreparedPuts(spans, logged, finish)
+			change.respond(result)
 		}
 	})
 }
 
 // sealAndPurge seals the spans of write, and only then fixes its cutoff and sends it. It ignores write.Cutoff.
+//
+// The node may pause before it fixes the cutoff. Logging the seal again proves that no shard was unsealed in between,
+// so the cutoff covers no put that follows a removal.
 func (service *Service) sealAndPurge(write *pb.WriteRequest, checksLimits bool, respond store.Responder) {
 	change := &sealChange{service: service, write: write, checksLimits: checksLimits, respond: respond}
 	change.done = func(hlc.Timestamp) {
 		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
-			if !change.respondIfFailed(failure) {
+			if change.respondIfFailed(failure) {
+				return
+			}
+			change.logChange(func(hlc.Timestamp) {
 				sent := copyWrite(write, write.Id, write.LowestUnansweredSequence, cutoff)
 				service.options.Coordinator.Serve(&pb.Request{Write: sent}, respond)
-			}
+			})
 		})
 	}
-	change.runAttempt()
+	change.start(write.Purge.Fence)
+}
+
+// IssueSealFence returns the fence for a change of the seals of valid spans.
+func (service *Service) IssueSealFence(spans []*pb.Span, done func(*pb.Fence, *pb.Error)) {
+	service.findSealCutoff(spans, func(token uint64, failure *pb.Error) { done(&pb.Fence{Token: token}, failure) })
 }
 
 // ChangeSeal seals or unseals the span of a valid request for user. After a failure, any part of the span may have changed.
@@ -162,5 +206,5 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 			coordinator.CancelWrite(marker, func(_ *pb.Response, failure *pb.Error) { finish(timestamp, failure) })
 		}
 	}
-	change.runAttempt()
+	change.start(request.Fence)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -54,17 +55,19 @@ func (service *Service) ChangeSettings(change *pb.ChangePurgeSettingsRequest, pr
 		if failure != nil {
 			done(nil, failure)
 		} else {
-			service.changeLimits(change, done)
+			service.changeLimits(change, principal, done)
 		}
 	}
-	hold := &pb.CreateHoldRequest{Name: change.HoldId, Span: pb.NewSpan(keyspan.Span{}), Timestamp: change.HoldTimestamp, DurationSeconds: change.HoldSeconds}
+	hold := &pb.CreateHoldRequest{
+		Name: change.HoldId, Span: pb.NewSpan(keyspan.Span{}), Timestamp: change.HoldTimestamp, DurationSeconds: change.HoldSeconds, Fence: change.Fence,
+	}
 	switch failure := validateChange(change, hold); {
 	case failure != nil || change.HoldId == "":
 		changeLimits(nil, failure)
 	case change.HoldSeconds > 0:
 		service.CreateHold(hold, HoldOwner{Principal: principal}, changeLimits)
 	default:
-		service.ReleaseHold(change.HoldId, requireExpiration, changeLimits)
+		service.ReleaseHold(&pb.ReleaseHoldRequest{Name: change.HoldId, Fence: change.Fence}, principal, requireExpiration, changeLimits)
 	}
 }
 
@@ -76,7 +79,7 @@ func requireExpiration(hold *pb.Hold) *pb.Error {
 	return nil
 }
 
-func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, done func(*pb.PurgeSettings, *pb.Error)) {
+func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, principal string, done func(*pb.PurgeSettings, *pb.Error)) {
 	update := func(old []byte) ([]byte, *pb.Error) {
 		settings := new(pb.PurgeSettings)
 		if err := settings.UnmarshalVT(old); err != nil {
@@ -87,7 +90,11 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, done
 		settings.ReceiptRetentionSeconds = cmp.Or(change.ReceiptRetentionSeconds, settings.ReceiptRetentionSeconds)
 		return mustMarshal(settings), nil
 	}
-	service.options.Directory.UpdateSetting(settingName, update, func(failure *pb.Error) { done(service.GetSettings(), failure) })
+	var fenced *directory.Change
+	if change.MaxBytes != 0 || change.MaxShardCount != 0 || change.ReceiptRetentionSeconds != 0 {
+		fenced = &directory.Change{Fence: change.Fence, Object: "the purge configuration"}
+	}
+	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) { done(service.GetSettings(), failure) })
 }
 
 func validateChange(change *pb.ChangePurgeSettingsRequest, hold *pb.CreateHoldRequest) *pb.Error {

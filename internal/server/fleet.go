@@ -26,10 +26,19 @@ func (service *fleetService) runOperation(ctx context.Context, start func(done f
 	})
 }
 
+// confirmRecords reports whether the node has every record that was written before the call.
+func (service *fleetService) confirmRecords(ctx context.Context) bool {
+	isConfirmed, _ := callOnLoop(ctx, service.server, func(done func(bool, *pb.Error)) {
+		service.directory.ConfirmRecords(func(isConfirmed bool) { done(isConfirmed, nil) })
+	})
+	return isConfirmed
+}
+
 func (service *fleetService) ListNodes(ctx context.Context, _ *pb.ListNodesRequest) (*pb.ListNodesResponse, error) {
+	isConfirmed := service.confirmRecords(ctx)
 	return callOnLoop(ctx, service.server, func(done func(*pb.ListNodesResponse, *pb.Error)) {
 		service.directory.ListNodeStatuses(func(statuses []directory.NodeStatus) {
-			response := &pb.ListNodesResponse{ClusterVersion: service.directory.GetClusterVersion()}
+			response := &pb.ListNodesResponse{ClusterVersion: service.directory.GetClusterVersion(), IsUnconfirmed: !isConfirmed}
 			replicaCounts := service.directory.CountReplicas()
 			for _, status := range statuses {
 				record, summary := status.Record, status.Summary
@@ -55,8 +64,11 @@ func (service *fleetService) SetNodeState(ctx context.Context, request *pb.SetNo
 }
 
 func (service *fleetService) ListShards(ctx context.Context, _ *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
+	isConfirmed := service.confirmRecords(ctx)
 	return callOnLoop(ctx, service.server, func(done func(*pb.ListShardsResponse, *pb.Error)) {
-		service.directory.ListShards(func(shards []*pb.ShardInfo) { done(&pb.ListShardsResponse{Shards: shards}, nil) })
+		service.directory.ListShards(func(shards []*pb.ShardInfo) {
+			done(&pb.ListShardsResponse{Shards: shards, IsUnconfirmed: !isConfirmed}, nil)
+		})
 	})
 }
 
@@ -92,7 +104,5 @@ func (service *fleetService) MoveReplica(ctx context.Context, request *pb.MoveRe
 }
 
 func (service *fleetService) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.FleetResponse, error) {
-	return service.runOperation(ctx, func(done func(*pb.Error)) {
-		service.directory.TransferLeader(identity.ShardID(request.ShardId), identity.NodeID(request.NodeId), done)
-	})
+	return service.runOperation(ctx, func(done func(*pb.Error)) { service.directory.TransferLeader(request, done) })
 }

@@ -30,7 +30,7 @@ func (server *Server) newGRPCServer() *grpc.Server {
 		grpc.WriteBufferSize(256<<10),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.UnaryInterceptor(server.interceptUnary),
+		grpc.ChainUnaryInterceptor(server.interceptUnary, server.interceptChange),
 		grpc.StreamInterceptor(server.interceptStream),
 	)
 	pb.RegisterFormationServer(grpcServer, &formationService{server: server, hasNode: true})

@@ -62,7 +62,7 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 func (service *purgeService) ListHolds(ctx context.Context, _ *pb.ListHoldsRequest) (*pb.ListHoldsResponse, error) {
 	node := service.server.node
 	holds, err := callDirectory(ctx, service.server, func(done func([]*pb.Hold, *pb.Error)) {
-		node.Directory.Sync(func(failure *pb.Error) { done(node.Purges.ListHolds(), failure) })
+		node.Directory.SyncRecords(func(failure *pb.Error) { done(node.Purges.ListHolds(), failure) })
 	})
 	return &pb.ListHoldsResponse{Holds: slices.DeleteFunc(holds, func(hold *pb.Hold) bool {
 		return service.authorizeHold(getCaller(ctx), hold.Span) != nil && service.authorizeSpans(ctx, hold.Span) != nil
@@ -79,7 +79,7 @@ func (service *purgeService) ReleaseHold(ctx context.Context, request *pb.Releas
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q has no hold permission on the span of %q", caller.Name, hold.Name)
 	}
 	hold, err := callDirectory(ctx, service.server, func(done func(*pb.Hold, *pb.Error)) {
-		service.server.node.Purges.ReleaseHold(request.Name, authorize, done)
+		service.server.node.Purges.ReleaseHold(request, caller.Name, authorize, done)
 	})
 	if err != nil {
 		return nil, err

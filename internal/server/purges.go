@@ -162,7 +162,7 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 func (service *purgeService) GetSettings(ctx context.Context, _ *pb.GetPurgeSettingsRequest) (*pb.PurgeSettings, error) {
 	node := service.server.node
 	return callDirectory(ctx, service.server, func(done func(*pb.PurgeSettings, *pb.Error)) {
-		node.Directory.Sync(func(failure *pb.Error) { done(node.Purges.GetSettings(), failure) })
+		node.Directory.SyncRecords(func(failure *pb.Error) { done(node.Purges.GetSettings(), failure) })
 	})
 }
 

@@ -35,6 +35,7 @@ var requiredLevels = map[string]security.Level{
 	"/tidemark.v1.Purges/CreateSeal":      security.LevelUser,
 	"/tidemark.v1.Purges/ListSeals":       security.LevelUser,
 	"/tidemark.v1.Purges/RemoveSeal":      security.LevelUser,
+	"/tidemark.v1.Purges/GetFence":        security.LevelUser,
 	"/tidemark.v1.Purges/GetSettings":     security.LevelMonitor,
 	"/metrics":                            security.LevelMonitor,
 	"/console":                            security.LevelMonitor,

@@ -83,7 +83,8 @@ func (cluster *cluster) releaseHold(name string, done func(*pb.Error)) {
 	var once sync.Once
 	finish := func(failure *pb.Error) { once.Do(func() { done(failure) }) }
 	cluster.callAnyNode(func(gateway *node.Node) {
-		gateway.Purges.ReleaseHold(name, func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { finish(failure) })
+		gateway.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "", func(*pb.Hold) *pb.Error { return nil },
+			func(_ *pb.Hold, failure *pb.Error) { finish(failure) })
 	}, finish)
 }
 

@@ -119,7 +119,9 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 			policy, _ := gateway.node.Access.GetPolicy(tenant.name)
 			return policy.AuthorizeHold(tenant.name, hold.Span.GetKeySpan())
 		}
-		gateway.process.Post(func() { gateway.node.Purges.ReleaseHold("case", authorize, func(*pb.Hold, *pb.Error) {}) })
+		gateway.process.Post(func() {
+			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case"}, "tenant", authorize, func(*pb.Hold, *pb.Error) {})
+		})
 		scenario.runFor(25 * time.Second)
 		removeInterceptor()
 		require.Nil(scenario.t, scenario.runOnGate(scenario.machines[2], tenant.revokeRole))
@@ -127,7 +129,8 @@ func TestRevocationRefusesDelayedHoldRelease(t *testing.T) {
 		require.NotZero(scenario.t, delayedCount)
 		require.Len(scenario.t, gateway.node.Purges.ListHolds(), 1)
 		require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
-			gateway.node.Purges.ReleaseHold("case", func(*pb.Hold) *pb.Error { return nil }, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+			gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: "case"}, "", func(*pb.Hold) *pb.Error { return nil },
+				func(_ *pb.Hold, failure *pb.Error) { done(failure) })
 		}))
 	})
 }

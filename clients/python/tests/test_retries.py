@@ -15,7 +15,7 @@ from grpc_status import rpc_status
 import tidemark
 from tidemark import Client, Span
 from tidemark._retry import Sequencer
-from tidemark.proto import kv_pb2
+from tidemark.proto import kv_pb2, purges_pb2
 
 
 @dataclass
@@ -24,6 +24,9 @@ class Proxy:
     # The outcomes of the next writes: an error code, or a function that runs after the write, whose response is then lost.
     faults: list[kv_pb2.ErrorCode | Callable[[], object]] = field(default_factory=list)
     writes: list[kv_pb2.WriteRequest] = field(default_factory=list)
+    # The fence token of each change of seals, and a function that runs before the first.
+    fence_tokens: list[int] = field(default_factory=list)
+    before_seal_change: Callable[[], object] | None = None
     cutoff_count: int = 0
     clock_offset: float = 0
     cutoff_duration: float = 0
@@ -41,6 +44,16 @@ class Proxy:
             response = self.channel.unary_unary(method)(request + kv_pb2.ScanRequest(limit=1).SerializeToString())
             self.after_short_page()
             return response
+        if self.before_seal_change and method.endswith(("Seal", "/Write")):
+            is_write = method.endswith("/Write")
+            fence = kv_pb2.WriteRequest.FromString(request).purge.fence if is_write else purges_pb2.SealRequest.FromString(request).fence
+            self.fence_tokens.append(fence.token)
+            if len(self.fence_tokens) == 1:
+                self.before_seal_change()
+            try:
+                return self.channel.unary_unary(method)(request)
+            except grpc.RpcError as error:
+                context.abort_with_status(rpc_status.to_status(rpc_status.from_call(error)))
         if method.endswith("/Write"):
             self.writes.append(kv_pb2.WriteRequest.FromString(request))
             if self.faults:
@@ -75,6 +88,20 @@ def test_retried_put_does_not_restore_a_purged_row(client: Client, proxy: Proxy,
     proxied.put(b"retried-put/1", b"")
     assert len(proxy.writes) >= 2
     assert client.get(b"retried-put/1") is None
+
+
+@pytest.mark.parametrize("operation", ["create", "remove", "purge"])
+def test_change_of_seals_replaces_a_stale_fence(client: Client, proxy: Proxy, proxied: Client, operation: str) -> None:
+    span = Span.from_prefix(f"fenced-{operation}/".encode())
+    proxy.before_seal_change = lambda: client.create_seal(span) if operation == "remove" else client.remove_seal(span)
+    if operation == "create":
+        proxied.create_seal(span)
+    elif operation == "remove":
+        proxied.remove_seal(span)
+    else:
+        proxied.delete_range(span, seal=True)
+    assert 0 < proxy.fence_tokens[0] < proxy.fence_tokens[-1]
+    assert client.list_seals(span) == ([] if operation == "remove" else [span])
 
 
 def test_retried_purge_keeps_its_cutoff_and_changes_its_id_only_after_an_abort(client: Client, proxy: Proxy, proxied: Client) -> None:

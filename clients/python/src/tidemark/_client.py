@@ -129,6 +129,8 @@ class Client:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time)
             while True:
+                if request.purge.seal:
+                    request.purge.fence.CopyFrom(self._fetch_fence(request.range_deletes, retry))
                 # AttemptError means that no attempt with this ID will apply.
                 with self._sequencer.assign_id(request), suppress(AttemptError):
                     result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
@@ -297,7 +299,16 @@ class Client:
     def _change_seal(self, method: str, span: Span) -> int:
         request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
         request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
-        return self._connection.call_method(method, request, purges_pb2.SealResponse, Retry(self._timeout)).timestamp
+        retry = Retry(self._timeout)
+        while True:
+            request.fence.CopyFrom(self._fetch_fence([request.span], retry))
+            with suppress(AttemptError):  # The fence is stale.
+                return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
+
+    def _fetch_fence(self, spans: Iterable[kv_pb2.Span], retry: Retry) -> kv_pb2.Fence:
+        """Return the fence that keeps a delayed attempt from undoing a later change of the seals of spans."""
+        request = purges_pb2.GetFenceRequest(seal_spans=spans)
+        return self._connection.call_method("Purges/GetFence", request, kv_pb2.Fence, Retry(retry.get_remaining_seconds()))
 
     def list_seals(self, span: Span) -> list[Span]:
         """Return the sealed keys of span, as sorted spans that neither overlap nor touch."""

@@ -122,7 +122,7 @@ class Connection:
         )
 
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
-        """Send the same bytes until retry ends. Raise AttemptError, after the backoff, if a write needs a new request ID."""
+        """Send the same bytes until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
         encoded = request.SerializeToString()
         timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         index = first_index = self._preferred_index
@@ -144,7 +144,8 @@ class Connection:
             if not failure.is_final:
                 index = self._preferred_index = (index + 1) % len(self._channels)
             retry.wait_after_failure(failure)
-            if failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest):
+            needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
+            if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
             if index == first_index:
                 timeout *= 2

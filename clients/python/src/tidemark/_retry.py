@@ -21,6 +21,12 @@ _FINAL_ERRORS: dict[int, type[_errors.TidemarkError]] = {
     kv_pb2.ERROR_CODE_PERMISSION_DENIED: _errors.PermissionDeniedError,
     kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT: _errors.CutoffTimeoutError,
 }
+_RECORDED_CODES = (
+    kv_pb2.ERROR_CODE_PRECONDITION_FAILED,
+    kv_pb2.ERROR_CODE_SEALED,
+    kv_pb2.ERROR_CODE_ABORTED,
+    kv_pb2.ERROR_CODE_STALE_FENCE,
+)
 _MIN_BACKOFF_SECONDS, _MAX_BACKOFF_SECONDS = 0.005, 0.5
 
 
@@ -55,7 +61,7 @@ class Retry:
         """Return when the next attempt is due. Raise the failure if it is final, or if the deadline comes first."""
         if failure.code == kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN:
             self.may_have_applied = True
-        elif failure.code in (kv_pb2.ERROR_CODE_PRECONDITION_FAILED, kv_pb2.ERROR_CODE_SEALED, kv_pb2.ERROR_CODE_ABORTED):
+        elif failure.code in _RECORDED_CODES:
             # The cluster records these results under the request ID, so they hold for every attempt.
             self.may_have_applied = False
         delay = random.uniform(self._backoff / 2, self._backoff)

@@ -1,0 +1,199 @@
+package directory
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/security"
+)
+
+// The token of a fence is a record sequence that its caller read before the first attempt of a change. A change that
+// begins after another was abandoned therefore has the higher token. The service logs the token of each change, and
+// refuses one whose object has had a change with a higher token.
+
+// maxFenceLogLength bounds the log. A change fails as expired once this many others have overtaken it.
+const maxFenceLogLength = 2048
+
+// Change identifies one change of one object.
+type Change = directorypb.Change
+
+// changeState is a node's state for the changes that it sends or executes.
+type changeState struct {
+	// localTokens has the highest token of each object whose changes this process executes in memory.
+	localTokens map[string]uint64
+	// isDrainAccepted is Directory.isDraining without the drains whose check of the quorums is in progress.
+	isDrainAccepted bool
+	// settingQueues has the unfinished updates of each setting and principal. The first one runs.
+	settingQueues map[settingQueueKey][]*settingUpdate
+}
+
+func newChangeState() changeState {
+	return changeState{localTokens: map[string]uint64{}, settingQueues: map[settingQueueKey][]*settingUpdate{}}
+}
+
+// IssueFence returns a fence whose token is above that of every fence that was issued before the call.
+func (directory *Directory) IssueFence(done func(*pb.Fence, *pb.Error)) {
+	directory.callService(&directorypb.ServiceRequest{ReadSequence: true}, callTimeout, func(response *directorypb.ServiceResponse) {
+		done(&pb.Fence{Token: response.Sequence}, response.Error)
+	})
+}
+
+// RecordChange logs a change that alters no record.
+func (directory *Directory) RecordChange(change *Change, done func(*pb.Error)) {
+	if change.Fence == nil {
+		done(nil)
+		return
+	}
+	directory.callService(&directorypb.ServiceRequest{Change: change}, callTimeout, func(response *directorypb.ServiceResponse) {
+		done(response.Error)
+	})
+}
+
+// admitLocalChange succeeds if this process may execute change at once. The log orders the change against those
+// of other processes, and localTokens against those that this one has admitted while the response was under way.
+func (directory *Directory) admitLocalChange(change *Change, done func(*pb.Error)) {
+	if change.Fence == nil {
+		done(nil)
+		return
+	}
+	directory.callService(&directorypb.ServiceRequest{Change: change}, callTimeout, func(response *directorypb.ServiceResponse) {
+		switch tokens := directory.changes.localTokens; {
+		case response.Error != nil:
+			done(response.Error)
+		case response.IsSuperseded || tokens[change.Object] > change.Fence.Token:
+			done(newSupersededError(change.Object))
+		default:
+			tokens[change.Object] = change.Fence.Token
+			done(nil)
+		}
+	})
+}
+
+func newSupersededError(object string) *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "a later change of %s has replaced this one", object)
+}
+
+// SyncRecords calls done once the node has every record that was written before the call. Unlike Sync, it
+// needs a quorum of the directory shard, so a deposed leader cannot answer it.
+func (directory *Directory) SyncRecords(done func(*pb.Error)) {
+	directory.syncRecords(callTimeout, done)
+}
+
+func (directory *Directory) syncRecords(timeout time.Duration, done func(*pb.Error)) {
+	directory.callService(&directorypb.ServiceRequest{ReadSequence: true}, timeout, func(response *directorypb.ServiceResponse) {
+		directory.waitForSequence(response.Sequence, response.Error, done)
+	})
+}
+
+// waitForSequence calls done with failure if that is set, and otherwise once the node has the records up to sequence.
+func (directory *Directory) waitForSequence(sequence uint64, failure *pb.Error, done func(*pb.Error)) {
+	if failure != nil || directory.sequence >= sequence {
+		done(failure)
+		return
+	}
+	directory.Sync(func(failure *pb.Error) {
+		if failure == nil && directory.sequence < sequence {
+			failure = newUnavailableError("the directory's leader changed while its records were read")
+		}
+		done(failure)
+	})
+}
+
+// submitChange runs apply in a transaction, unless change is stale or was already applied. change may be nil.
+func (service *service) submitChange(change *Change, apply func(*transaction) *pb.Error, respond func(*directorypb.ServiceResponse)) {
+	service.submit(operation{respond: respond, apply: func(transaction *transaction) *directorypb.ServiceResponse {
+		response := transaction.checkChange(change)
+		if response.Error == nil && !response.IsRepeated {
+			if response.Error = apply(transaction); response.Error == nil {
+				transaction.recordChange(change)
+			}
+		}
+		return response
+	}})
+}
+
+// submitMove starts a move once its change is logged. A move is not stored, so a repeated change starts it again.
+func (service *service) submitMove(request *directorypb.ServiceRequest, respond func(*directorypb.ServiceResponse)) {
+	service.submitChange(request.Change, func(*transaction) *pb.Error { return nil }, func(response *directorypb.ServiceResponse) {
+		switch {
+		case !service.isServing():
+			response = &directorypb.ServiceResponse{Redirect: service.directory.GetSeed()}
+		case response.Error != nil || response.Redirect != nil:
+		case response.IsSuperseded:
+			response.Error = newSupersededError(request.Change.Object)
+		default:
+			response.Error = service.mover.moveReplica(request.MoveReplica)
+		}
+		respond(response)
+	})
+}
+
+func (transaction *transaction) checkChange(change *Change) *directorypb.ServiceResponse {
+	response, fence := &directorypb.ServiceResponse{}, change.GetFence()
+	if fence == nil {
+		return response
+	}
+	log := transaction.get(recordKey{kind: kindFences}).GetFences()
+	objectHash, barrierHash, isBehindBarrier := xxhash.Sum64String(change.Object), xxhash.Sum64String(change.BarrierObject), false
+	for index, token := range log.GetTokens() {
+		switch hash := log.ObjectHashes[index]; {
+		case token < fence.Token || change.IsBarrier:
+		case token > fence.Token:
+			response.IsSuperseded = response.IsSuperseded || hash == objectHash
+			isBehindBarrier = isBehindBarrier || hash == barrierHash
+		case hash == objectHash && log.RequestHashes[index] == fence.RequestHash:
+			response.IsRepeated = true
+		}
+	}
+	switch {
+	case response.IsRepeated:
+	case fence.Token > transaction.lastSequence:
+		response.Error = newInvalidError("fence.token is %d, expected a result of GetFence without seal_spans", fence.Token)
+	case fence.Token <= log.GetExpiredToken():
+		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
+			"%d changes are later than the fence, so it is unknown whether this change of %s was applied", maxFenceLogLength, change.Object)
+	case response.IsSuperseded || isBehindBarrier:
+		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "%s has a change that is later than the fence", change.Object)
+	case fence.RolesSequence != 0 && transaction.get(getSettingKey(security.RolesSetting)).GetSequence() > fence.RolesSequence:
+		response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the roles have changed since the call was authorized")
+	}
+	return response
+}
+
+func (transaction *transaction) recordChange(change *Change) {
+	fence, key := change.GetFence(), recordKey{kind: kindFences}
+	if fence == nil {
+		return
+	}
+	if transaction.records[key] == nil {
+		log := &directorypb.FenceLog{}
+		proto.Merge(log, transaction.get(key).GetFences())
+		transaction.put(&directorypb.Record{Fences: log})
+	}
+	log, objectHash := transaction.get(key).Fences, xxhash.Sum64String(change.Object)
+	if index := slices.Index(log.ObjectHashes, objectHash); index >= 0 && change.IsBarrier {
+		if log.Tokens[index] >= fence.Token {
+			return
+		}
+		deleteFenceEntry(log, index)
+	}
+	index, _ := slices.BinarySearch(log.Tokens, fence.Token)
+	log.Tokens = slices.Insert(log.Tokens, index, fence.Token)
+	log.ObjectHashes = slices.Insert(log.ObjectHashes, index, objectHash)
+	log.RequestHashes = slices.Insert(log.RequestHashes, index, fence.RequestHash)
+	if len(log.Tokens) > maxFenceLogLength {
+		log.ExpiredToken = log.Tokens[0]
+		deleteFenceEntry(log, 0)
+	}
+}
+
+func deleteFenceEntry(log *directorypb.FenceLog, index int) {
+	log.Tokens = slices.Delete(log.Tokens, index, index+1)
+	log.ObjectHashes = slices.Delete(log.ObjectHashes, index, index+1)
+	log.RequestHashes = slices.Delete(log.RequestHashes, index, index+1)
+}

@@ -1,0 +1,138 @@
+package server_test
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/local"
+	"github.com/wilvane/tidemark/internal/local/localtest"
+)
+
+type changeCall struct {
+	method  string
+	request proto.Message
+}
+
+// listOppositeChanges returns pairs of a delayed change and a later one that it must not undo. Most later ones alter nothing.
+func listOppositeChanges() [][2]changeCall {
+	span := pb.NewSpan(keyspan.FromPrefix([]byte("tenant/")))
+	createHold := changeCall{pb.Purges_CreateHold_FullMethodName, &pb.CreateHoldRequest{Name: "case", Span: span}}
+	releaseHold := changeCall{pb.Purges_ReleaseHold_FullMethodName, &pb.ReleaseHoldRequest{Name: "case"}}
+	createSeal := changeCall{pb.Purges_CreateSeal_FullMethodName, &pb.SealRequest{Span: span}}
+	removeSeal := changeCall{pb.Purges_RemoveSeal_FullMethodName, &pb.SealRequest{Span: span}}
+	changeSettings := func(request *pb.ChangePurgeSettingsRequest) changeCall {
+		return changeCall{pb.Purges_ChangeSettings_FullMethodName, request}
+	}
+	changeRole := func(action pb.ChangeRoleRequest_Action) changeCall {
+		return changeCall{pb.Roles_ChangeRole_FullMethodName, &pb.ChangeRoleRequest{Action: action, Role: &pb.Role{Name: "monitor", Users: []string{"user"}}}}
+	}
+	setState := func(state pb.NodeState) changeCall {
+		return changeCall{pb.Fleet_SetNodeState_FullMethodName, &pb.SetNodeStateRequest{NodeId: 6, State: state}}
+	}
+	drainNode := func(isCancel bool) changeCall {
+		return changeCall{pb.Fleet_DrainNode_FullMethodName, &pb.DrainNodeRequest{NodeId: 6, Force: true, Cancel: isCancel}}
+	}
+	moveReplica := func(from, to uint32) changeCall {
+		return changeCall{pb.Fleet_MoveReplica_FullMethodName, &pb.MoveReplicaRequest{ShardId: 2, FromNodeId: from, ToNodeId: to}}
+	}
+	transferLeader := func(node uint32) changeCall {
+		return changeCall{pb.Fleet_TransferLeader_FullMethodName, &pb.TransferLeaderRequest{ShardId: 2, NodeId: node}}
+	}
+	return [][2]changeCall{
+		{releaseHold, createHold},
+		{createHold, releaseHold},
+		{createHold, releaseHold}, // The hold does not exist.
+		{removeSeal, createSeal},
+		{createSeal, removeSeal},
+		{{pb.KeyValue_Write_FullMethodName, &pb.WriteRequest{RangeDeletes: []*pb.Span{span}, Purge: &pb.PurgeOptions{Seal: true}}}, removeSeal},
+		{changeSettings(&pb.ChangePurgeSettingsRequest{HoldId: "case"}), createHold},
+		{changeSettings(&pb.ChangePurgeSettingsRequest{MaxBytes: 1}), changeSettings(&pb.ChangePurgeSettingsRequest{MaxBytes: 2})},
+		{changeRole(pb.ChangeRoleRequest_ACTION_REMOVE), changeRole(pb.ChangeRoleRequest_ACTION_ADD)},
+		{changeRole(pb.ChangeRoleRequest_ACTION_ADD), changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)},
+		{setState(pb.NodeState_NODE_STATE_DECOMMISSIONING), setState(pb.NodeState_NODE_STATE_ACTIVE)},
+		{drainNode(true), drainNode(false)},
+		{drainNode(false), drainNode(true)},
+		{moveReplica(1, 6), moveReplica(6, 1)},
+		{transferLeader(1), transferLeader(2)},
+	}
+}
+
+func TestEveryChangingMethodHasAFence(t *testing.T) {
+	readOnly := regexp.MustCompile(`^(Get|MultiGet|List|Check|Scan|Verify|WaitFor|Probe)`)
+	// No later call reverses these. The writes of a stream are those of Write.
+	irreversible := []string{"Stream", "SplitShard", "PreSplit", "FinalizeVersion", "Recover", "Join", "CreateCluster"}
+	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
+		for serviceIndex := range file.Services().Len() {
+			service := file.Services().Get(serviceIndex)
+			for methodIndex := range service.Methods().Len() {
+				name := string(service.Methods().Get(methodIndex).Name())
+				isTested := slices.ContainsFunc(listOppositeChanges(), func(pair [2]changeCall) bool {
+					field, _ := pb.FindFenceField(pair[0].request)
+					return field != nil && strings.HasSuffix(pair[0].method, string(service.FullName())+"/"+name)
+				})
+				assert.True(t, isTested || readOnly.MatchString(name) || slices.Contains(irreversible, name), "listOppositeChanges lacks %s", name)
+			}
+		}
+		return true
+	})
+}
+
+func TestDelayedChangeNeverUndoesALaterOne(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 6, Settings: []string{"--disable-balancing=true"}})
+	connection := dialNode(t, cluster.Nodes[0])
+	purges := pb.NewPurgesClient(connection)
+	addFence := func(call changeCall) changeCall {
+		call.request = proto.Clone(call.request)
+		field, sealSpans := pb.FindFenceField(call.request)
+		require.EventuallyWithT(t, func(collect *assert.CollectT) {
+			var err error
+			*field, err = purges.GetFence(t.Context(), &pb.GetFenceRequest{SealSpans: sealSpans})
+			assert.NoError(collect, err)
+		}, time.Minute, 10*time.Millisecond)
+		return call
+	}
+	// sendCall returns the first error that is not an outage.
+	sendCall := func(call changeCall) (err error) {
+		require.Eventually(t, func() bool {
+			err = connection.Invoke(t.Context(), call.method, call.request, &emptypb.Empty{})
+			return pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+		}, 2*time.Minute, 10*time.Millisecond, "%v", call)
+		return err
+	}
+	for _, hasLaterFence := range []bool{true, false} {
+		for _, pair := range listOppositeChanges() {
+			delayed, later := addFence(pair[0]), pair[1]
+			if hasLaterFence {
+				later = addFence(later)
+			}
+			if err := sendCall(later); err != nil {
+				require.ErrorContains(t, err, "no hold has the name", "%v", later)
+			}
+			assert.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, pb.GetErrorCode(sendCall(delayed)), "%v", delayed)
+		}
+	}
+
+	// A retry that meets its own change succeeds, and does not apply it again.
+	create, release := listOppositeChanges()[1][0], listOppositeChanges()[1][1]
+	require.NoError(t, sendCall(create))
+	release = addFence(release)
+	require.NoError(t, sendCall(release))
+	require.NoError(t, sendCall(create))
+	require.NoError(t, sendCall(release))
+	listed, err := purges.ListHolds(t.Context(), &pb.ListHoldsRequest{})
+	require.NoError(t, err)
+	require.Len(t, listed.Holds, 1)
+}

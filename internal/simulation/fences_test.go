@@ -1,0 +1,181 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/access"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+// issueFence returns the fence of a change of sealSpans or, without any, of the directory.
+func (scenario *scenario) issueFence(gateway *machine, sealSpans ...*pb.Span) (fence *pb.Fence) {
+	require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+		finish := func(issued *pb.Fence, failure *pb.Error) {
+			fence = issued
+			done(failure)
+		}
+		if len(sealSpans) > 0 {
+			gateway.node.Purges.IssueSealFence(sealSpans, finish)
+		} else {
+			gateway.node.Directory.IssueFence(finish)
+		}
+	}))
+	return fence
+}
+
+func (scenario *scenario) tryCreateHold(gateway *machine, name string, fence *pb.Fence) *pb.Error {
+	return scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+		request := &pb.CreateHoldRequest{Name: name, Span: makeKeySpan(1, 2), Fence: fence}
+		gateway.node.Purges.CreateHold(request, purge.HoldOwner{Principal: "owner"}, func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+	})
+}
+
+func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
+	for step, isLast := range map[string]func(*coordinatorpb.ShardRequest) bool{
+		"before the start":  nil,
+		"before the seal":   changesSeals,
+		"before the cutoff": func(request *coordinatorpb.ShardRequest) bool { return request.CheckPreparedPuts != nil },
+		"before the purge":  sendsPurge,
+	} {
+		for _, variant := range []string{"unnamed", "named", "unfenced"} {
+			t.Run(step+"/"+variant, func(t *testing.T) {
+				runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+					other, write := scenario.machines[3], scenario.makeSealedPurge("", 1, 8)
+					if variant == "named" {
+						write.Purge.Name = "job"
+					}
+					if variant != "unfenced" {
+						write.Purge.Fence = scenario.issueFence(other, write.RangeDeletes...)
+					}
+					isAnswered := false
+					sendPurge := func(gateway *node.Node) {
+						gateway.Serve(&pb.Request{Write: write}, func(*pb.Response) { isAnswered = true })
+					}
+					if isLast != nil {
+						scenario.pauseAtRequest(gateway, isLast, sendPurge)
+					}
+					// Only one of the two shards is unsealed.
+					require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+						scenario.changeSeal(makeKeySpan(8, 9), true, time.Second, done)
+					}))
+					scenario.servePut(other, 8)
+					if isLast != nil {
+						gateway.process.Resume()
+					} else {
+						gateway.process.Post(func() { sendPurge(gateway.node) })
+					}
+					require.True(scenario.t, scenario.runUntil(func() bool { return isAnswered }, time.Minute))
+					if isLast == nil && variant == "unfenced" {
+						assert.True(knownbug.ExpectFailure(scenario.t, "unfenced-sealed-purge"), scenario.hasRow(other, 8))
+						return
+					}
+					require.True(scenario.t, scenario.hasRow(other, 8))
+					scenario.servePut(other, 8)
+				})
+			})
+		}
+	}
+}
+
+func TestRevocationRefusesDelayedFencedChange(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		tenant, gateway := scenario.newUserClient().user, scenario.machines[0]
+		fence := scenario.issueFence(gateway)
+		fence.RolesSequence = gateway.node.Access.GetRolesSequence(tenant.name)
+		require.Nil(scenario.t, scenario.tryCreateHold(gateway, "early", fence))
+		require.Nil(scenario.t, scenario.runOnGate(gateway, tenant.revokeRole))
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, scenario.tryCreateHold(gateway, "late", fence).GetCode())
+		require.Len(scenario.t, gateway.node.Purges.ListHolds(), 1)
+		scenario.releaseNamedHold(gateway, "early")
+	})
+}
+
+func (scenario *scenario) releaseNamedHold(gateway *machine, name string) {
+	require.Nil(scenario.t, scenario.runOnGate(gateway, func(_ *access.Gate, done func(*pb.Error)) {
+		gateway.node.Purges.ReleaseHold(&pb.ReleaseHoldRequest{Name: name}, "owner", func(*pb.Hold) *pb.Error { return nil },
+			func(_ *pb.Hold, failure *pb.Error) { done(failure) })
+	}))
+}
+
+func TestRevocationWaitsForAdministration(t *testing.T) {
+	runScenario(t, nil, func(scenario *scenario) {
+		gateway := scenario.machines[0]
+		changeRole := func(action pb.ChangeRoleRequest_Action) {
+			require.Nil(scenario.t, scenario.runOnGate(gateway, func(gate *access.Gate, done func(*pb.Error)) {
+				change := &pb.ChangeRoleRequest{Action: action, Role: &pb.Role{Name: "admin", Users: []string{"operator"}}}
+				gate.StoreChange("", change, func(_ *pb.RoleList, failure *pb.Error) { done(failure) })
+			}))
+		}
+		changeRole(pb.ChangeRoleRequest_ACTION_ADD)
+		require.Nil(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
+		release, failure := gateway.node.Access.AdmitAdministration("operator", pb.Fleet_SplitShard_FullMethodName)
+		require.Nil(scenario.t, failure)
+		changeRole(pb.ChangeRoleRequest_ACTION_REMOVE)
+		require.ErrorContains(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles), "have not confirmed")
+		release()
+		require.Nil(scenario.t, scenario.runOnGate(gateway, (*access.Gate).WaitForRoles))
+		_, failure = gateway.node.Access.AdmitAdministration("operator", pb.Fleet_SplitShard_FullMethodName)
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, failure.GetCode())
+	})
+}
+
+func TestOneUserCannotStarveAnothersHolds(t *testing.T) {
+	const loopCount = 500
+	for _, operation := range []string{"release", "renew"} {
+		t.Run(operation, func(t *testing.T) {
+			runScenario(t, nil, func(scenario *scenario) {
+				gateway, isStopped := scenario.machines[0], false
+				service := gateway.node.Purges
+				var repeatCall func(*pb.Hold, *pb.Error)
+				repeatCall = func(*pb.Hold, *pb.Error) {
+					switch {
+					case isStopped:
+					case operation == "release":
+						service.ReleaseHold(&pb.ReleaseHoldRequest{Name: "absent"}, "neighbor", nil, repeatCall)
+					default:
+						request := &pb.CreateHoldRequest{Name: "export", Span: makeKeySpan(2, 3), DurationSeconds: 1}
+						service.CreateHold(request, purge.HoldOwner{Principal: "neighbor"}, repeatCall)
+					}
+				}
+				for range loopCount {
+					gateway.process.Post(func() { repeatCall(nil, nil) })
+				}
+				scenario.runFor(time.Second)
+				for index, target := range scenario.machines[:founderCount] {
+					require.Nil(scenario.t, scenario.tryCreateHold(target, fmt.Sprint("case", index), nil))
+					scenario.releaseNamedHold(target, fmt.Sprint("case", index))
+				}
+				isStopped = true
+				scenario.runFor(20 * time.Second)
+			})
+		})
+	}
+}
+
+func TestDeposedDirectoryLeaderConfirmsNoRead(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, other *machine) {
+		deposed := scenario.machines[0]
+		require.Nil(scenario.t, scenario.runOnGate(deposed, func(_ *access.Gate, done func(*pb.Error)) { deposed.node.Directory.SyncRecords(done) }))
+		require.True(scenario.t, deposed.node.Directory.IsLeader())
+		scenario.world.SetFilter(func(from, to identity.NodeID, _ transport.Channel, _ []byte) bool {
+			return (from == deposed.id) == (to == deposed.id)
+		})
+		require.NotNil(scenario.t, scenario.runOnGate(deposed, func(_ *access.Gate, done func(*pb.Error)) { deposed.node.Directory.SyncRecords(done) }))
+		require.Nil(scenario.t, scenario.tryCreateHold(other, "case", nil))
+		scenario.world.SetFilter(nil)
+		require.Nil(scenario.t, scenario.runOnGate(deposed, func(_ *access.Gate, done func(*pb.Error)) { deposed.node.Directory.SyncRecords(done) }))
+		require.Len(scenario.t, deposed.node.Purges.ListHolds(), 1)
+		scenario.releaseNamedHold(other, "case")
+	})
+}
