@@ -94,16 +94,21 @@ func (balancer *balancer) run(leaders []store.ReplicaInfo) {
 	}))
 }
 
-// getVoterLoad returns the mean load of the nodes that could lead a shard's halves, or the cluster's mean if that is higher.
-// The cluster's mean alone includes nodes that have no replica yet.
+// getVoterLoad returns the mean load of the nodes that could lead a shard's halves, or the mean of all peers or of
+// the cluster if that is higher. The cluster's mean alone includes nodes that have no replica yet.
 func (balancer *balancer) getVoterLoad(descriptor *pb.ShardDescriptor) placement.LeaderLoad {
 	sum, count := balancer.meter.load.GetWeight(), 1.0
+	peerSum, peerCount := sum, count
 	for _, peer := range balancer.peerLoads {
-		if node := identity.NodeID(peer.NodeId); descriptor.FindReplica(node).IsVoter() && balancer.options.Liveness.CanLead(node) {
-			sum, count = sum+convertPeerLoad(peer).GetWeight(), count+1
+		node, weight := identity.NodeID(peer.NodeId), convertPeerLoad(peer).GetWeight()
+		if !balancer.options.Liveness.CanLead(node) {
+			continue
+		}
+		if peerSum, peerCount = peerSum+weight, peerCount+1; descriptor.FindReplica(node).IsVoter() {
+			sum, count = sum+weight, count+1
 		}
 	}
-	return placement.LeaderLoad{RequestRate: max(sum/count, balancer.getMeanLoad().GetWeight())}
+	return placement.LeaderLoad{RequestRate: max(sum/count, peerSum/peerCount, balancer.getMeanLoad().GetWeight())}
 }
 
 func (balancer *balancer) splitBySize(shards []store.ReplicaInfo) {
