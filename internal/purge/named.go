@@ -100,7 +100,7 @@ func (named *namedWrite) runAttempt() {
 			switch {
 			case named.respondIfFailed(failure):
 			case result.GetWrite() != nil:
-				named.respondWithCommit(result.Write, named.write.Id)
+				named.respondWithCommit(result.Write, named.proposed.Id)
 			case result != nil && result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 				named.handleResult(result)
 			case named.answerFromName():
@@ -156,7 +156,7 @@ func (named *namedWrite) answerFromClaim(result *pb.Response) bool {
 func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.RequestId) {
 	coordinator := named.service.options.Coordinator
 	if !result.AlreadyRun {
-		coordinator.VerifyRetry(named.write, result, named.respond)
+		coordinator.VerifyRetry(copyWrite(named.write, id, 0, result.Cutoff), result, named.respond)
 		return
 	}
 	coordinator.FindOtherValue(named.write.Mutations, id, result.CommitTimestamp, func(isFound bool, failure *pb.Error) {
