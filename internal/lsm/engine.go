@@ -351,12 +351,12 @@ func (engine *Engine) AddWatermarks(builder *watermark.Builder) {
 }
 
 // Reclaim removes obsolete tables, and rewrites the manifest if its superseded checkpoints are
-// older than eraseThrough. Call it periodically.
+// older than eraseThrough, or if its file was removed. Call it periodically.
 func (engine *Engine) Reclaim(eraseThrough hlc.Timestamp) error {
 	if err := engine.removeObsoleteFiles(); err != nil {
 		return err
 	}
-	if engine.manifest.GetSupersededTimestamp() < eraseThrough {
+	if engine.manifest.GetSupersededTimestamp() < eraseThrough || engine.manifest.IsFileMissing() {
 		return engine.manifest.Rewrite()
 	}
 	return nil

@@ -58,3 +58,13 @@ func (view *View) ScrubTable(position *ScrubPosition, maxBytes int) (storedBytes
 	}
 	return int64(float64(source.FileBytes) * float64(entryCount) / float64(source.EntryCount)), false, cursor.GetError()
 }
+
+// VerifyPaths checks that the file of each table is still in the directory.
+func (view *View) VerifyPaths() error {
+	for _, live := range view.tables {
+		if err := live.file.VerifyPath(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

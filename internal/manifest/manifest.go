@@ -219,6 +219,15 @@ func (manifest *Manifest) Rewrite() error {
 	return manifest.rewriteFile()
 }
 
+// IsFileMissing reports whether the file was removed. The commits to it would then end with the process.
+func (manifest *Manifest) IsFileMissing() bool {
+	file, err := manifest.fs.Open(filepath.Join(manifest.directory, FileName))
+	if err == nil {
+		_ = file.Close() // The handle was not used.
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 func (manifest *Manifest) rewriteFile() error {
 	changes := manifest.removals.listChanges()
 	for _, checkpoint := range manifest.checkpoints.listCheckpoints() {

@@ -186,6 +186,10 @@ func (replica *Replica) HandlePeerEvent(node identity.NodeID, event liveness.Eve
 
 // observeLeaderMessage reports whether Raft may step an append or a heartbeat.
 func (replica *Replica) observeLeaderMessage(message *Message) (isAccepted bool) {
+	if err := replica.findRollback(&message.Raft); err != nil {
+		replica.host.Listener.OnStorageError(replica, err)
+		return false
+	}
 	replica.election.rank = message.rank
 	replica.lag.observeLeaderCommit(message.Raft.CommitIndex)
 	replica.fence.recordLeaderFloor(message.Raft.Term, message.Floor)

@@ -185,8 +185,15 @@ func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerificat
 			respond(&pb.ReplicaDigest{Error: failure})
 			return
 		}
+		view, hasPeers := machine.GetTree().AcquireView(), len(machine.GetState().Descriptor.Replicas) > 1
 		server.executor.Submit(env.TaskInspect, func() {
+			defer view.Release()
 			digest, resumeKey, err := machine.ComputeDigestPage(span, readTimestamp, digestPageBytes)
+			if err == nil && resumeKey == nil {
+				if err = view.VerifyPaths(); err != nil && !hasPeers { // The open files are the only copy, so the replica must keep running.
+					err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v; export the rows before the node stops", err)
+				}
+			}
 			response := encodeDigest(digest, resumeKey)
 			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
 				response = &pb.ReplicaDigest{Error: failure}

@@ -51,6 +51,14 @@ func (machine *machine) checkStartWithoutVolumes(config node.Config) {
 func injectEmptyVolume(target *machine, _ time.Duration) {
 	if target = target.cluster.drawDamageTarget(target); target != nil {
 		emptyVolumes(target.stopForDamage(), target.cluster.drawVolumes(), "OWNER-")
+		target.emptiedDisk = target.disk
+	}
+}
+
+// checkLossRecord requires that a node which has started with a replaced volume knows of its loss.
+func (machine *machine) checkLossRecord() {
+	if machine.disk == machine.emptiedDisk && !slices.Contains(machine.disk.ListFiles(), dataDirectory+"/data-loss") {
+		machine.cluster.reportFailure("node %d has started with an emptied volume, and recorded no loss", machine.id)
 	}
 }
 

@@ -169,8 +169,29 @@ func (cache *fileCache) getSize(number Number) (int64, error) {
 	return file.GetSize()
 }
 
+// VerifyPath checks that the table's path still names this table. The cached descriptor
+// keeps a removed or replaced file readable, but only until the process ends.
+func (table *Table) VerifyPath() (err error) {
+	uncached := NewStore(Options{FS: table.store.files.fs, Directory: table.store.files.directory, MaxOpenFiles: 1})
+	defer uncached.files.evictAll()
+	named := &Table{store: uncached, Number: table.Number}
+	if named.FileBytes, err = uncached.files.getSize(table.Number); err != nil {
+		return err
+	}
+	if _, err := named.readFooter(); err != nil {
+		return err
+	}
+	if named.ID != table.ID || named.FileBytes != table.FileBytes {
+		return makeCorruptionError(table.Number, "the file has ID %#x and %d bytes, expected %#x and %d", named.ID, named.FileBytes, table.ID, table.FileBytes)
+	}
+	return nil
+}
+
 // VerifyMetadata reads the parts of the file that a cursor does not read.
 func (table *Table) VerifyMetadata() error {
+	if err := table.VerifyPath(); err != nil {
+		return err
+	}
 	reopened, err := table.store.readTable(table.Number)
 	if err != nil || !reopened.HasFilterBlocks() {
 		return err
