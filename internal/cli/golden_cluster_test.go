@@ -94,6 +94,7 @@ func startGoldenCluster(t *testing.T, archivePath string) (golden goldenCluster,
 		return err == nil
 	}, 5*time.Minute, 50*time.Millisecond)
 	t.Cleanup(func() { require.NoError(t, lock.Close()) })
+	removeStaleWitnesses(t, directory)
 	options := getGoldenOptions(directory)
 	options.NodeCount, options.BasePort, options.MemoryBytes = len(golden.NodeIDs), golden.BasePort, 0
 	options.Settings = append(options.Settings, "--disable-balancing=true")

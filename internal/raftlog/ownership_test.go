@@ -7,28 +7,39 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
-func TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade(t *testing.T) {
+// installUnownedSegment returns a function that opens a log of format version 1 as the given node.
+func installUnownedSegment(t *testing.T) func(node identity.NodeID, isRequired bool) error {
 	data, err := os.ReadFile(filepath.Join("testdata", "v1", goldenName))
 	require.NoError(t, err)
 	harness := newHarness(t, 1)
 	installFile(t, harness.disk, testDirectory+"/"+goldenName, data)
-	open := func(isRequired bool) error {
+	return func(node identity.NodeID, isRequired bool) error {
 		process := harness.world.StartProcess()
 		defer process.Kill()
 		_, err := Open(Options{
 			FS: harness.disk, Directory: testDirectory, Loop: process, Executor: process, Random: harness.world.NewRandom(),
-			Ownership: identity.Ownership{Owner: identity.Owner{ClusterID: 7, NodeID: 3}, IsRequired: isRequired},
+			Ownership: identity.Ownership{Owner: identity.Owner{ClusterID: 7, NodeID: node}, IsRequired: isRequired},
 		})
 		return err
 	}
-	require.ErrorContains(t, open(true), "names no owner")
-	require.NoError(t, open(false))
-	require.NoError(t, open(true), "the new segment continues the old one")
+}
+
+func TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade(t *testing.T) {
+	openLog := installUnownedSegment(t)
+	require.ErrorContains(t, openLog(7, true), "names no owner")
+	require.NoError(t, openLog(7, false))
+	require.NoError(t, openLog(7, true), "the new segment continues the old one")
+}
+
+func TestUpgradeRefusesASegmentOfAnotherNode(t *testing.T) {
+	assert.Error(knownbug.ExpectFailure(t, "known-foreign-file"), installUnownedSegment(t)(8, false))
 }
 
 func TestWitnessOfAnotherBootIsEmpty(t *testing.T) {

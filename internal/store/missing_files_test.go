@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestScrubFindsATableThatWasRemovedOrReplaced(t *testing.T) {
@@ -37,4 +40,22 @@ func TestRunningNodeWritesARemovedManifestAgain(t *testing.T) {
 	node.kill()
 	cluster.startNode(node)
 	require.Zero(t, node.store.GetStats().CorruptReplicas)
+}
+
+func TestTablesSurviveTheLossOfEveryManifest(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.fillShard()
+	for _, node := range cluster.nodes {
+		node.kill()
+		removeFiles("MANIFEST")(node)
+	}
+	countTables := func() (count int) {
+		for _, node := range cluster.nodes {
+			count += len(node.listFiles(".table"))
+		}
+		return count
+	}
+	require.Positive(t, countTables())
+	cluster.startNodes()
+	assert.Positive(knownbug.ExpectFailure(t, "sole-node-manifest"), countTables())
 }
