@@ -25,11 +25,11 @@ const (
 // that is sent to them after it returns. It needs a majority of each shard's replicas.
 // It fails with ErrCutoffTimeout after Options.CutoffTimeout.
 func (client *Client) GetTimestamp(ctx context.Context, spans ...Span) (Timestamp, error) {
-	converted := make([]*pb.Span, len(spans))
+	startTime, converted := client.getTime(), make([]*pb.Span, len(spans))
 	for index, span := range spans {
 		converted[index] = span.toProto()
 	}
-	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, converted, done) })
+	return waitForResult(ctx, client, func(done func(Timestamp, error)) { client.requestTimestamp(ctx, converted, startTime, done) })
 }
 
 // cutoffRequest takes the first answer of several calls, if it arrives in time.
@@ -41,9 +41,10 @@ type cutoffRequest struct {
 	isDone    atomic.Bool
 }
 
-func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, done func(Timestamp, error)) {
+// requestTimestamp counts Options.CutoffTimeout from startTime, when the caller's call began.
+func (client *Client) requestTimestamp(ctx context.Context, spans []*pb.Span, startTime time.Duration, done func(Timestamp, error)) {
 	ctx, cancel := context.WithCancel(ctx)
-	cutoff := &cutoffRequest{client: client, startTime: client.getTime(), cancel: cancel, done: done}
+	cutoff := &cutoffRequest{client: client, startTime: startTime, cancel: cancel, done: done}
 	// The caller may reuse spans before the other nodes are asked.
 	request := &pb.Request{GetTimestamp: &pb.GetTimestampRequest{CutoffTimeoutNanoseconds: uint64(client.options.CutoffTimeout)}}
 	for _, span := range spans {

@@ -197,6 +197,40 @@ func TestSlowReceiptCallGetsALongerAttempt(t *testing.T) {
 	require.Equal(t, "slow", purge.Id)
 }
 
+func TestReceiptCallsAvoidAPausedNode(t *testing.T) {
+	t.Parallel()
+	paused, err := net.Listen("tcp", "127.0.0.1:0") // It completes TCP handshakes, and nothing else.
+	require.NoError(t, err)
+	defer paused.Close()
+	node := startInterceptedNode(t, func(_ string, stream grpc.ServerStream) error { return stream.SendMsg(&pb.Purge{}) })
+	client, err := Dial(t.Context(), Options{Endpoints: []string{paused.Addr().String(), node.address}, ClusterID: 7})
+	require.NoError(t, err)
+	defer client.Close()
+	node.isDialed.Store(true)
+	invoke := func(ctx context.Context, channel *grpc.ClientConn) (*pb.Purge, error) {
+		return pb.NewPurgesClient(channel).GetPurge(ctx, &pb.GetPurgeRequest{})
+	}
+	_, index, err := callAddress(t.Context(), client, client.options.Endpoints, invoke)
+	require.NoError(t, err)
+	require.Equal(t, 1, index)
+}
+
+// The cutoff must not wait for the validation and encoding of the mutations, which take long in a large batch.
+func TestCutoffIsRequestedBeforeTheBatchIsValidated(t *testing.T) {
+	var requestCount atomic.Int64
+	client := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response {
+		requestCount.Add(1)
+		return &pb.Response{GetTimestamp: &pb.GetTimestampResponse{Timestamp: testTimestamp}}
+	}).dial(t, Options{CutoffTimeout: time.Minute})
+	var batch Batch
+	batch.DeleteRange(NewPrefixSpan([]byte("t/")))
+	batch.Delete([]byte("repeated"))
+	batch.Delete([]byte("repeated"))
+	_, err := client.Write(t.Context(), &batch)
+	require.ErrorIs(t, err, ErrInvalidArgument)
+	require.Eventually(t, func() bool { return requestCount.Load() > 0 }, testTimeout, time.Millisecond)
+}
+
 func TestTextThatIsNotUTF8IsRefused(t *testing.T) {
 	client := startScriptedCluster(t, acknowledgeWrite).dial(t, Options{})
 	_, err := client.GetPurge(t.Context(), "caf\xe9")

@@ -83,7 +83,7 @@ func (client *Client) listRouteAddresses() []string {
 }
 
 func (client *Client) fetchRoutes(ctx context.Context, address string) (*pb.GetRoutesResponse, error) {
-	response, err := callAddress(ctx, client, address, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
+	response, _, err := callAddress(ctx, client, []string{address}, func(ctx context.Context, channel *grpc.ClientConn) (*pb.GetRoutesResponse, error) {
 		return pb.NewKeyValueClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{})
 	})
 	if err == nil {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -24,23 +26,51 @@ const (
 	purgeRetryDelay     = 100 * time.Millisecond
 )
 
-// callAddress makes one unary call, which only the client's cluster serves, and which ends with Close.
-// Every call that is not on a connection's stream goes through it.
-func callAddress[Response any](ctx context.Context, client *Client, address string,
+// callAddress makes one unary call, at the first of addresses that connects. Only the client's cluster serves it, and it
+// ends with Close. Every call that is not on a connection's stream goes through it.
+func callAddress[Response any](ctx context.Context, client *Client, addresses []string,
 	invoke func(context.Context, *grpc.ClientConn) (*Response, error),
-) (*Response, error) {
+) (response *Response, addressIndex int, err error) {
 	if cause := client.getEndCause(ctx); cause != nil {
-		return nil, cause
+		return nil, 0, cause
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(client.lifetime, cancel)()
-	channel, err := client.newChannel(address)
-	if err != nil {
-		return nil, err
+	// The next address is tried after a failure or endpointDelay. If all fail, the call reports the error of the last.
+	var channels []*grpc.ClientConn
+	finishedIndexes := make(chan int, len(addresses))
+	for finishedCount := 0; finishedCount < len(addresses); {
+		if index := len(channels); index < len(addresses) {
+			channel, err := client.newChannel(addresses[index])
+			if err != nil {
+				return nil, index, err
+			}
+			defer channel.Close()
+			channels = append(channels, channel)
+			go func() {
+				waitForHandshake(ctx, channel)
+				finishedIndexes <- index
+			}()
+		}
+		select {
+		case addressIndex = <-finishedIndexes:
+			if finishedCount++; channels[addressIndex].GetState() == connectivity.Ready {
+				finishedCount = len(addresses)
+			}
+		case <-time.After(endpointDelay):
+		}
 	}
-	defer channel.Close()
-	return invoke(recipient.Identity{ClusterID: identity.ClusterID(client.GetClusterID())}.Attach(ctx), channel)
+	response, err = invoke(recipient.Identity{ClusterID: identity.ClusterID(client.GetClusterID())}.Attach(ctx), channels[addressIndex])
+	return response, addressIndex, err
+}
+
+// waitForHandshake returns once the first handshake of channel has succeeded or failed, or ctx has ended. A paused node completes none.
+func waitForHandshake(ctx context.Context, channel *grpc.ClientConn) {
+	channel.Connect()
+	for _, state := range [...]connectivity.State{connectivity.Idle, connectivity.Connecting} {
+		channel.WaitForStateChange(ctx, state)
+	}
 }
 
 // purgesMethod is a method expression of pb.PurgesClient.
@@ -57,12 +87,9 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 	}
 	ctx, cancel := client.limitContext(ctx)
 	defer cancel()
-	var addresses []string
+	addresses := client.listRouteAddresses()
 	fence, sealSpans := pb.FindFenceField(request)
-	for timeout, mayHaveApplied := purgeAttemptTimeout, false; ; addresses = addresses[1:] {
-		if len(addresses) == 0 {
-			addresses = client.listRouteAddresses()
-		}
+	for timeout, mayHaveApplied := purgeAttemptTimeout, false; ; {
 		if fence != nil && *fence == nil {
 			var err error
 			if *fence, err = callPurges(ctx, client, pb.PurgesClient.GetFence, &pb.GetFenceRequest{SealSpans: sealSpans}); err != nil {
@@ -74,17 +101,21 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 		}
 		var receiver peer.Peer // It has an address once the request has been given to a connection.
 		startTime := client.getTime()
-		response, err := callAddress(ctx, client, addresses[0], func(ctx context.Context, channel *grpc.ClientConn) (*Response, error) {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
+		attempt, cancelAttempt := context.WithTimeout(ctx, timeout)
+		response, index, err := callAddress(attempt, client, addresses, func(ctx context.Context, channel *grpc.ClientConn) (*Response, error) {
 			return method(pb.NewPurgesClient(channel), ctx, request, grpc.Peer(&receiver))
 		})
+		cancelAttempt()
 		if err == nil || status.Code(err) == codes.NotFound {
 			return response, nil
 		}
 		if client.getTime()-startTime >= timeout {
 			timeout *= 2
 		}
+		// The addresses that were tried go last, after any that the client has learned since.
+		addresses = slices.Concat(addresses[index+1:], slices.DeleteFunc(client.listRouteAddresses(), func(address string) bool {
+			return slices.Contains(addresses, address)
+		}), addresses[:index+1])
 		failure := decodeFailure(err)
 		switch code := pb.GetErrorCode(err); {
 		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can have had an effect.

@@ -2,8 +2,9 @@ package client
 
 import (
 	"context"
-	"errors"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,11 +48,12 @@ func (client *Client) Delete(ctx context.Context, key []byte) (WriteResult, erro
 // DeleteRange atomically removes from spans every write acknowledged before the call began.
 // A write survives if and only if its commit timestamp is above the result's cutoff.
 func (client *Client) DeleteRange(ctx context.Context, spans ...Span) (WriteResult, error) {
+	startTime := client.getTime()
 	var batch Batch
 	for _, span := range spans {
 		batch.DeleteRange(span)
 	}
-	return client.Write(ctx, &batch)
+	return waitForResult(ctx, client, func(done func(WriteResult, error)) { client.startWrite(ctx, &batch, startTime, done) })
 }
 
 // Write applies batch atomically, and returns once a majority of each shard has logged it durably.
@@ -61,6 +63,11 @@ func (client *Client) Write(ctx context.Context, batch *Batch) (WriteResult, err
 
 // WriteAsync is Write with a callback. Concurrent writes commit in any order.
 func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(WriteResult, error)) {
+	client.startWrite(ctx, batch, client.getTime(), done)
+}
+
+// startWrite counts Options.CutoffTimeout from startTime.
+func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime time.Duration, done func(WriteResult, error)) {
 	write := pb.WriteRequest{
 		Mutations:    batch.mutations,
 		RangeDeletes: batch.rangeDeletes,
@@ -76,7 +83,15 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		write.Purge = proto.CloneOf(write.Purge)
 		write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
 	}
-	requiresClaim := write.Purge.GetRequiresClaim()
+	var purge *pendingPurge
+	if len(batch.rangeDeletes) > 0 && batch.cutoff == 0 && !write.Purge.GetSeal() {
+		// Validating and encoding a large batch can take longer than the cutoff may.
+		purge = &pendingPurge{requiresClaim: write.Purge.GetRequiresClaim()}
+		client.requestTimestamp(ctx, batch.rangeDeletes, startTime, func(cutoff Timestamp, err error) {
+			purge.cutoff, purge.cutoffError = cutoff, err
+			purge.finishStep()
+		})
+	}
 	write.HomePosition = write.FindHomePosition()
 	if write.Purge.GetSeal() {
 		// The caller may reuse its batch. Passing write itself would move every put's request to the heap.
@@ -98,18 +113,33 @@ func (client *Client) WriteAsync(ctx context.Context, batch *Batch, done func(Wr
 		}
 		done(convertWriteResponse(response.Write), nil)
 	}
-	if len(batch.rangeDeletes) == 0 || batch.cutoff != 0 {
+	if purge == nil {
 		call.dispatch()
 		return
 	}
-	client.requestTimestamp(ctx, batch.rangeDeletes, func(cutoff Timestamp, err error) {
-		// A rerun of a named write needs no cutoff, because it has that of the first run.
-		failure, isFailure := errors.AsType[*Error](err)
-		if err != nil && (!requiresClaim || !isFailure || failure.Code != pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT) {
-			call.finish(nil, err)
-			return
-		}
-		call.cutoff = cutoff
-		call.dispatch()
-	})
+	purge.call = call
+	purge.finishStep()
+}
+
+// pendingPurge is a write that waits for two concurrent steps: its encoding, and the request for its default cutoff.
+type pendingPurge struct {
+	call              *call
+	cutoff            Timestamp
+	cutoffError       error
+	requiresClaim     bool
+	finishedStepCount atomic.Int32
+}
+
+// finishStep sends or fails the write after the second step.
+func (purge *pendingPurge) finishStep() {
+	if purge.finishedStepCount.Add(1) < 2 {
+		return
+	}
+	// A rerun of a named write needs no cutoff, because it has that of the first run.
+	if err := purge.cutoffError; err != nil && (!purge.requiresClaim || !hasErrorCode(err, pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT)) {
+		purge.call.finish(nil, err)
+		return
+	}
+	purge.call.cutoff = purge.cutoff
+	purge.call.dispatch()
 }

@@ -10,6 +10,8 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
 
+import * as grpc from "@grpc/grpc-js";
+
 import { Tidemark } from "./tidemark";
 
 const directory = mkdtempSync(path.join(tmpdir(), "tidemark-node-"));
@@ -138,6 +140,22 @@ test("no call reaches another cluster that takes over an address", async (contex
     await call(client);
     client.close();
   }
+});
+
+test("a purge continues with the endpoint that fixes its cutoff", async (context) => {
+  // Like a node that is cut off from its peers, it fails every request for a cutoff.
+  const isolated = new grpc.Server();
+  const keepBytes = (bytes: Buffer) => bytes;
+  const node = new grpc.Client(nodes[0].address, grpc.credentials.createInsecure());
+  const method = "/tidemark.v1.KeyValue/GetRoutes";
+  const forwardRoutes: grpc.handleUnaryCall<Buffer, Buffer> = (call, done) => node.makeUnaryRequest(method, keepBytes, keepBytes, call.request, done);
+  isolated.register(method, forwardRoutes, keepBytes, keepBytes, "unary");
+  const port = await new Promise((resolve) => isolated.bindAsync("127.0.0.1:0", grpc.ServerCredentials.createInsecure(), (_, bound) => resolve(bound)));
+  const client = new Tidemark([`127.0.0.1:${port}`, nodes[0].address], { cutoffTimeoutMs });
+  context.after(() => [client.close(), node.close(), isolated.forceShutdown()]);
+  await putAll();
+  await client.write({ rangeDeletes: [span] });
+  assert.deepEqual(await listKeys(), []);
 });
 
 test("a server needs the common name of a node", async () => {

@@ -227,11 +227,12 @@ export class Tidemark {
     const request = { spans, cutoffTimeoutNanoseconds: Math.ceil(this.cutoffTimeoutMs * 1e6) };
     const hedges = new AbortController();
     const askNode = async (offset: number) => {
-      const node = this.nodes[(this.nodeIndex + offset) % this.nodes.length];
+      const nodeIndex = (this.nodeIndex + offset) % this.nodes.length;
+      const node = this.nodes[nodeIndex];
       await sleep((offset * this.cutoffTimeoutMs) / Math.max(10, this.nodes.length), undefined, { signal: hedges.signal });
       const clusterId = this.clusterId ?? (await this.fetchClusterId(node, getRemainingMs()));
       const attempt: Attempt<GetTimestampResponse__Output> = (node, ...rest) => node.getTimestamp(request, ...rest);
-      return { clusterId, ...(await this.callNode(node, clusterId, getRemainingMs(), attempt)) };
+      return { nodeIndex, clusterId, ...(await this.callNode(node, clusterId, getRemainingMs(), attempt)) };
     };
     // A refusal is an answer too.
     const keepRefusal = (error: TidemarkError) => (REFUSAL_CODES.has(error.code) ? error : Promise.reject(error));
@@ -248,6 +249,7 @@ export class Tidemark {
     if (answer.clusterId !== clusterId) {
       throw new TidemarkError("INVALID_ARGUMENT", `the endpoints name several clusters: ${answer.clusterId},${clusterId}`);
     }
+    this.nodeIndex = answer.nodeIndex;
     return answer.timestamp;
   }
 
@@ -298,9 +300,9 @@ export class Tidemark {
   private async retryCall<Response>(attempt: Attempt<Response>, deadline = Date.now() + CALL_TIMEOUT_MS): Promise<Response> {
     const clusterId = await this.findCluster(deadline);
     let mayHaveApplied = false;
-    for (;;) {
-      const nodeIndex = this.nodeIndex;
-      const outcome = await this.callNode(this.nodes[nodeIndex], clusterId, ATTEMPT_TIMEOUT_MS, attempt).catch((error: unknown) =>
+    for (let timeoutMs = ATTEMPT_TIMEOUT_MS; ; ) {
+      const [nodeIndex, startTime] = [this.nodeIndex, Date.now()];
+      const outcome = await this.callNode(this.nodes[nodeIndex], clusterId, timeoutMs, attempt).catch((error: unknown) =>
         error instanceof TidemarkError ? error : Promise.reject(error),
       );
       if (!(outcome instanceof TidemarkError)) {
@@ -310,6 +312,10 @@ export class Tidemark {
       if (!RETRYABLE_CODES.has(outcome.code) || Date.now() >= deadline) {
         const holdsForEveryAttempt = ["ABORTED", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
         throw mayHaveApplied && !holdsForEveryAttempt ? new TidemarkError("OUTCOME_UNKNOWN", outcome.message) : outcome;
+      }
+      if (Date.now() - startTime > timeoutMs / 2) {
+        // A large message on a slow link may need longer.
+        timeoutMs = Math.max(Math.min(2 * timeoutMs, deadline - Date.now()), ATTEMPT_TIMEOUT_MS);
       }
       this.nodeIndex = (nodeIndex + 1) % this.nodes.length;
       await sleep(BACKOFF_MS);

@@ -3,7 +3,7 @@
 from tidemark import tuples
 from tidemark._batch import Batch
 from tidemark._client import Client
-from tidemark._connection import load_credentials
+from tidemark._endpoint import load_credentials
 from tidemark._errors import (
     BelowGCThresholdError,
     ClosedError,

@@ -15,7 +15,15 @@ from google.protobuf.message import Message
 
 from tidemark._batch import Batch
 from tidemark._connection import Connection, Response
-from tidemark._errors import CutoffTimeoutError, InvalidArgumentError, OutcomeUnknownError, OverloadedError, TidemarkError, UnavailableError
+from tidemark._errors import (
+    CutoffTimeoutError,
+    InvalidArgumentError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TidemarkError,
+    UnavailableError,
+    UnfinishedChangeError,
+)
 from tidemark._retry import AttemptError, Retry, Sequencer
 from tidemark._types import (
     Key,
@@ -43,7 +51,7 @@ _MAX_KEY_BYTES, _MAX_MULTI_GET_KEY_COUNT = 8 << 10, 1000
 
 
 class Client:
-    """A connection to one cluster. It is thread-safe, but a forked process needs its own.
+    """A connection to one cluster. It is thread-safe, but no process may fork while it is open and then use a Client.
 
     A timestamp is an integer of Unix nanoseconds. Arguments also accept a datetime with a time zone.
     """
@@ -108,7 +116,7 @@ class Client:
 
         Omit cutoff to cover every write acknowledged before the call. None is refused, since it may be a missing setting.
         """
-        batch = Batch()
+        start_time, batch = time.monotonic(), Batch()
         for span in spans:
             batch.delete_range(span)
         if not isinstance(cutoff, EllipsisType):
@@ -117,11 +125,15 @@ class Client:
             batch.set_purge_name(name)
         if check_type("seal", seal, bool):
             batch.seal_spans()
-        return self.write(batch)
+        return self._write_batch(batch, start_time)
 
     def write(self, batch: Batch) -> WriteResult:
         """Apply batch atomically and at most once. All attempts have the same cutoff."""
-        start_time, retry = time.monotonic(), Retry(self._timeout)
+        return self._write_batch(batch, time.monotonic())
+
+    def _write_batch(self, batch: Batch, start_time: float) -> WriteResult:
+        """start_time is the time.monotonic at which the caller's call began."""
+        retry = Retry(self._timeout)
         self._connection.check_open()
         request = copy.deepcopy(check_type("batch", batch, Batch)._request)
         _check_batch_size(request)
@@ -288,22 +300,29 @@ class Client:
     def create_seal(self, span: Span) -> int:
         """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
 
-        After UnavailableError, any part of span may be sealed; repeat the call.
+        After OutcomeUnknownError, any part of span may be sealed; repeat the call.
         """
         return self._change_seal("Purges/CreateSeal", span)
 
     def remove_seal(self, span: Span) -> None:
-        """Unseal every key of span, whichever calls sealed it. After UnavailableError, any part of span may be unsealed."""
+        """Unseal every key of span, whichever calls sealed it. After OutcomeUnknownError, any part of span may be unsealed."""
         self._change_seal("Purges/RemoveSeal", span)
 
     def _change_seal(self, method: str, span: Span) -> int:
         request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
         request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
         retry = Retry(self._timeout)
-        while True:
-            request.fence.CopyFrom(self._fetch_fence([request.span], retry))
-            with suppress(AttemptError):  # The fence is stale.
-                return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
+        try:
+            while True:
+                request.fence.CopyFrom(self._fetch_fence([request.span], retry))
+                with suppress(AttemptError):  # The fence is stale.
+                    return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
+        except TidemarkError as failure:
+            # An attempt that fails and is repeated may have changed some shards of the span.
+            if not retry.has_retryable_failure:
+                raise
+            kind = UnfinishedChangeError if isinstance(failure, UnavailableError) else OutcomeUnknownError
+            raise kind(f"any part of the span may have changed: {failure}") from None
 
     def _fetch_fence(self, spans: Iterable[kv_pb2.Span], retry: Retry) -> kv_pb2.Fence:
         """Return the fence that keeps a delayed attempt from undoing a later change of the seals of spans."""

@@ -4,18 +4,18 @@ import os
 import queue
 import random
 import time
+import weakref
 from collections.abc import Generator, Sequence
-from contextlib import closing
-from pathlib import Path
+from contextlib import closing, suppress
 from typing import TypeVar
 
 import grpc
 from google.protobuf.message import Message
 from grpc_status import rpc_status
 
+from tidemark._endpoint import Endpoint
 from tidemark._errors import ClosedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError
 from tidemark._retry import AttemptError, Retry
-from tidemark._types import check_text
 from tidemark.proto import kv_pb2
 
 Response = TypeVar("Response", bound=Message)
@@ -23,17 +23,9 @@ Response = TypeVar("Response", bound=Message)
 # The timeout of an attempt starts here, so that a paused node is left soon, and doubles after each round of the endpoints.
 _ATTEMPT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1 << 20
+_MAX_MESSAGE_BYTES = 17 << 20
 # How long the other endpoints may take to name their cluster once one has answered.
 _CLUSTER_CHECK_SECONDS = 1.0
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", -1),
-    ("grpc.enable_retries", 0),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.initial_reconnect_backoff_ms", 100),
-    ("grpc.max_reconnect_backoff_ms", 1000),
-    # An idle channel stays connected, so that a cutoff request does not wait for a handshake.
-    ("grpc.client_idle_timeout_ms", 2**31 - 1),
-]
 _STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
@@ -41,16 +33,21 @@ _STATUS_CODES = {
 }
 
 
-def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc.ChannelCredentials:
-    """Read ca.crt, client.USER.crt and client.USER.key, for mutual TLS."""
-    directory, name = Path(certs_directory), f"client.{check_text('user', user)}"
-    return grpc.ssl_channel_credentials(*((directory / file).read_bytes() for file in ("ca.crt", f"{name}.key", f"{name}.crt")))
+# gRPC runs from the first channel of a process to the last. A child that is forked meanwhile inherits its locks without its threads.
+_open_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 
 
-def _decode_failure(address: str, error: grpc.RpcError) -> AttemptError:
-    status, failure = rpc_status.from_call(error), kv_pb2.Error()
+def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptError:
+    """error is None if gRPC reported success without a message, as it can when a response races with a cancellation."""
+    address, status, failure = endpoint.address, None, kv_pb2.Error()
+    if error is None:
+        return AttemptError(kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, f"{address}: the response was lost")
+    with suppress(ValueError):  # The details contradict the code after the same race.
+        status = rpc_status.from_call(error)
     if status is not None and any(detail.Unpack(failure) for detail in status.details):
         return AttemptError(failure.code, failure.message, failure.timestamp)
+    if error.code() == grpc.StatusCode.UNAVAILABLE:
+        endpoint.start_certificate_check()
     return AttemptError(_STATUS_CODES.get(error.code(), kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN), f"{address}: {error.details()}")
 
 
@@ -58,29 +55,32 @@ class Connection:
     """Sends calls to one endpoint until an attempt fails there. Thread-safe."""
 
     def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
+        self._process_id = os.getpid()
+        if any(connection._process_id != self._process_id for connection in list(_open_connections)):
+            raise ClosedError(
+                "gRPC does not work in a process that was forked while a Client was open; "
+                "fork before the first Client, or use the start method 'spawn' or 'forkserver'"
+            )
         self.cluster_id = cluster_id
         self._addresses = list(addresses)
-        self._channels = [
-            grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-            if credentials is None
-            else grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
-            for address in addresses
-        ]
+        self._endpoints = [Endpoint(address, credentials) for address in addresses]
         self._preferred_index = random.randrange(len(addresses))
-        self._process_id = os.getpid()
         self._is_closed = False
+        _open_connections.add(self)
 
     def close(self) -> None:
         self._is_closed = True
-        for channel in self._channels:
-            channel.close()
+        if os.getpid() == self._process_id:
+            for endpoint in self._endpoints:
+                endpoint.close()
+            _open_connections.discard(self)
 
     def check_open(self) -> None:
         if self._is_closed:
             raise ClosedError("the client is closed")
         # A forked copy would reuse the request IDs of its parent.
         if os.getpid() != self._process_id:
-            raise ClosedError(f"the client belongs to process {self._process_id}; create a new one after fork")
+            raise ClosedError(f"the client belongs to process {self._process_id} and cannot be used after a fork")
 
     def find_cluster(self, retry: Retry) -> None:
         """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters."""
@@ -88,6 +88,9 @@ class Connection:
         addresses_by_cluster: dict[int, str] = {}
         timeout = _CLUSTER_CHECK_SECONDS
         while True:
+            check_deadline = time.monotonic() + min(timeout, retry.get_remaining_seconds() / 2)
+            for endpoint in self._endpoints:
+                endpoint.wait_for_certificate_check(check_deadline - time.monotonic())
             failure = AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"no response from {', '.join(self._addresses)}")
             for index, result in self._call_concurrently("KeyValue/GetRoutes", request, min(timeout, retry.get_remaining_seconds()), 0):
                 if isinstance(result, bytes):
@@ -124,31 +127,41 @@ class Connection:
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
         """Send the same bytes until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
         encoded = request.SerializeToString()
+        if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
+            raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
         timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         index = first_index = self._preferred_index
         while True:
             self.check_open()
+            endpoint = self._endpoints[index]
             try:
-                invoke = self._channels[index].unary_unary(f"/tidemark.v1.{method}")
+                invoke = endpoint.get_method(method)
                 response = invoke(encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=self._get_metadata())
-            except ValueError:  # gRPC raises this for a closed channel.
-                self.check_open()
-                raise
+            except ValueError as error:
+                failure = self._describe_unsent_attempt(endpoint, error)
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.NOT_FOUND:
                     raise NotFoundError(error.details()) from None
-                failure = _decode_failure(self._addresses[index], error)
+                failure = _decode_failure(endpoint, error)
             else:
-                self._preferred_index = index
-                return response_type.FromString(response)
+                if response is not None:
+                    self._preferred_index = index
+                    return response_type.FromString(response)
+                failure = _decode_failure(endpoint, None)
             if not failure.is_final:
-                index = self._preferred_index = (index + 1) % len(self._channels)
+                index = self._preferred_index = (index + 1) % len(self._endpoints)
             retry.wait_after_failure(failure)
             needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
             if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
             if index == first_index:
                 timeout *= 2
+
+    def _describe_unsent_attempt(self, endpoint: Endpoint, error: ValueError) -> AttemptError:
+        """error says that the channel is closed, or does not exist yet."""
+        self.check_open()
+        endpoint.start_certificate_check()
+        return AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"{endpoint.address}: {error}")
 
     def _get_metadata(self) -> list[tuple[str, str]]:
         return [("tidemark-cluster-id", str(self.cluster_id))]
@@ -159,16 +172,20 @@ class Connection:
         """Call each endpoint once, and yield its index and result. The next call starts after a result or hedge_delay."""
         self.check_open()
         deadline, encoded = time.monotonic() + timeout, request.SerializeToString()
-        first_index, endpoint_count = self._preferred_index, len(self._channels)
+        first_index, endpoint_count = self._preferred_index, len(self._endpoints)
         unsent = [(first_index + offset) % endpoint_count for offset in reversed(range(endpoint_count))]
         pending: dict[grpc.Future, int] = {}
         completed: queue.SimpleQueue[grpc.Future] = queue.SimpleQueue()
         try:
             while (unsent or pending) and (remaining := deadline - time.monotonic()) > 0:
                 if unsent:
-                    invoke = self._channels[unsent[-1]].unary_unary(f"/tidemark.v1.{method}")
-                    future = invoke.future(encoded, timeout=remaining, metadata=self._get_metadata())
-                    pending[future] = unsent.pop()
+                    index = unsent.pop()
+                    try:
+                        future = self._endpoints[index].get_method(method).future(encoded, timeout=remaining, metadata=self._get_metadata())
+                    except ValueError as unsent_error:
+                        yield index, self._describe_unsent_attempt(self._endpoints[index], unsent_error)
+                        continue
+                    pending[future] = index
                     future.add_done_callback(completed.put)
                 try:
                     future = completed.get(timeout=min(hedge_delay, remaining) if unsent else remaining)
@@ -176,10 +193,8 @@ class Connection:
                     continue
                 self.check_open()
                 index, error = pending.pop(future), future.exception()
-                yield index, future.result() if error is None else _decode_failure(self._addresses[index], error)
-        except ValueError:  # gRPC raises this for a closed channel.
-            self.check_open()
-            raise
+                response = future.result() if error is None else None
+                yield index, _decode_failure(self._endpoints[index], error) if response is None else response
         finally:
             for future in pending:
                 future.cancel()

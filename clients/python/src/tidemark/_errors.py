@@ -38,6 +38,10 @@ class UnavailableError(TidemarkError):
     """No node served the call before its timeout."""
 
 
+class UnfinishedChangeError(OutcomeUnknownError, UnavailableError):
+    """A change of seals reached its timeout, and any part of its span may have changed."""
+
+
 class OverloadedError(TidemarkError):
     """A queue of the cluster stayed full until the timeout."""
 
@@ -55,4 +59,4 @@ class NotFoundError(TidemarkError):
 
 
 class ClosedError(TidemarkError):
-    """The client is closed, or was created by another process."""
+    """The client is closed, or the process was forked while a client was open."""

@@ -51,6 +51,7 @@ class Retry:
 
     def __init__(self, timeout: float) -> None:
         self.may_have_applied = False
+        self.has_retryable_failure = False
         self._deadline = time.monotonic() + timeout
         self._backoff = _MIN_BACKOFF_SECONDS
 
@@ -64,6 +65,7 @@ class Retry:
         elif failure.code in _RECORDED_CODES:
             # The cluster records these results under the request ID, so they hold for every attempt.
             self.may_have_applied = False
+        self.has_retryable_failure |= not failure.is_final
         delay = random.uniform(self._backoff / 2, self._backoff)
         if failure.is_final or self.get_remaining_seconds() <= 2 * delay:
             raise failure.to_public_error() from None

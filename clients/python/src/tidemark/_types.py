@@ -26,6 +26,10 @@ def check_type(parameter: str, value: object, expected: type[_Value]) -> _Value:
 def check_text(parameter: str, value: str) -> str:
     if not check_type(parameter, value, str):
         raise InvalidArgumentError(f"{parameter} is empty")
+    try:
+        value.encode()
+    except UnicodeEncodeError as error:
+        raise InvalidArgumentError(f"{parameter} is not Unicode text: {error}") from None
     return value
 
 

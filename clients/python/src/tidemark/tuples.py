@@ -40,6 +40,8 @@ def pack(elements: tuple[Element, ...]) -> bytes:
 
 def unpack(key: bytes) -> tuple[Element, ...]:
     """Decode a key."""
+    if not isinstance(key, bytes | bytearray | memoryview):
+        raise InvalidArgumentError(f"key has the type {type(key).__name__}, expected bytes")
     decoder = _Decoder(key)
     try:
         return decoder.read_elements(0)
@@ -80,7 +82,10 @@ def _encode_element(element: Element, depth: int) -> bytes:
         case tuple():
             return bytes([_NESTED]) + _encode_elements(element, depth + 1) + b"\x00"
         case Float32():
-            return _encode_float(_FLOAT32, struct.pack(">f", element.value))
+            try:
+                return _encode_float(_FLOAT32, struct.pack(">f", element.value))
+            except (OverflowError, struct.error) as error:
+                raise InvalidArgumentError(f"tuple element {element!r:.100} is not a single-precision number: {error}") from None
         case float():
             return _encode_float(_FLOAT64, struct.pack(">d", element))
         case UUID():

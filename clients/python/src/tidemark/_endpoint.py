@@ -1,0 +1,122 @@
+"""The gRPC channel to one address, which only a node may answer."""
+
+import os
+import socket
+import ssl
+import threading
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import grpc
+
+from tidemark._types import check_text
+
+_HANDSHAKE_SECONDS = 10.0
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", -1),
+    ("grpc.enable_retries", 0),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # An idle channel stays connected, so that a cutoff request does not wait for a handshake.
+    ("grpc.client_idle_timeout_ms", 2**31 - 1),
+    # Pings replace a connection that has gone silent, and a new channel does not inherit it.
+    ("grpc.keepalive_time_ms", 5000),
+    ("grpc.keepalive_timeout_ms", 10_000),
+    ("grpc.http2.ping_timeout_ms", 10_000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+class _UserCredentials(grpc.ChannelCredentials):  # type: ignore[misc]
+    """Credentials with which an Endpoint can check the server's common name."""
+
+    def __init__(self, authority_path: Path, key_path: Path, certificate_path: Path) -> None:
+        self.key, self.certificate = key_path.read_bytes(), certificate_path.read_bytes()
+        super().__init__(grpc.ssl_channel_credentials(authority_path.read_bytes(), self.key, self.certificate)._credentials)
+        self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.context.load_verify_locations(authority_path)
+        self.context.load_cert_chain(certificate_path, key_path)
+        self.context.set_alpn_protocols(["h2"])
+
+    def fetch_node_certificate(self, address: str) -> str:
+        """Return the certificate of address as PEM. Raise OSError or ValueError unless it is that of a node on that host."""
+        parts = urlsplit(f"//{address}")
+        with (
+            socket.create_connection((parts.hostname, parts.port or 443), _HANDSHAKE_SECONDS) as plain,
+            self.context.wrap_socket(plain, server_hostname=(parts.hostname or "").partition("%")[0]) as secured,
+        ):
+            subject = (secured.getpeercert() or {}).get("subject", ())
+            names = [attribute[1] for part in subject for attribute in part if attribute[0] == "commonName"]
+            if names != ["node"]:
+                raise ValueError(f"certificate has the common names {names}, expected 'node'")
+            return ssl.DER_cert_to_PEM_cert(secured.getpeercert(binary_form=True) or b"")
+
+
+def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc.ChannelCredentials:
+    """Read ca.crt, client.USER.crt and client.USER.key, for mutual TLS with servers that have the common name of a node."""
+    directory, name = Path(certs_directory), f"client.{check_text('user', user)}"
+    return _UserCredentials(directory / "ca.crt", directory / f"{name}.key", directory / f"{name}.crt")
+
+
+class Endpoint:
+    """The channel to one address. Thread-safe.
+
+    grpcio cannot check a common name. So a separate handshake checks the server's certificate, and the channel
+    trusts only the certificates that have passed, instead of their authority.
+    """
+
+    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+        self.address = address
+        self._credentials = credentials
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._channel: grpc.Channel | None = None
+        self._certificates: set[str] = set()
+        self._check: threading.Thread | None = None
+        self._check_failure = "its certificate is not checked yet"
+        if credentials is None:
+            self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        elif not isinstance(credentials, _UserCredentials):
+            self._channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
+        self.start_certificate_check()
+
+    def get_method(self, method: str) -> grpc.UnaryUnaryMultiCallable:
+        """Return the callable of method. It, like this call, raises ValueError if there is no open channel."""
+        if (channel := self._channel) is None:
+            raise ValueError(self._check_failure)
+        return channel.unary_unary(f"/tidemark.v1.{method}")
+
+    def start_certificate_check(self) -> None:
+        """Learn the server's certificate in the background. A failed connection may mean that it was replaced."""
+        with self._lock:
+            if isinstance(self._credentials, _UserCredentials) and not self._is_closed and not (self._check and self._check.is_alive()):
+                self._check = threading.Thread(target=self._check_certificate, args=[self._credentials], daemon=True)
+                self._check.start()
+
+    def wait_for_certificate_check(self, timeout: float) -> None:
+        if self._check is not None:
+            self._check.join(timeout)
+
+    def _check_certificate(self, credentials: _UserCredentials) -> None:
+        try:
+            certificate = credentials.fetch_node_certificate(self.address)
+        except (OSError, ValueError) as error:
+            self._check_failure = str(error)
+            return
+        with self._lock:
+            if self._is_closed or certificate in self._certificates:
+                return
+            self._certificates.add(certificate)  # The address of a load balancer leads to several.
+            pinned = grpc.ssl_channel_credentials("".join(self._certificates).encode(), credentials.key, credentials.certificate)
+            previous, self._channel = self._channel, grpc.secure_channel(self.address, pinned, _CHANNEL_OPTIONS)
+        if previous is not None:
+            previous.close()
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+        if self._channel is not None:
+            self._channel.close()
