@@ -1429,7 +1429,10 @@ type ProbeRequest struct {
 	// The caller's address, if it belongs to a cluster.
 	MemberAddress string `protobuf:"bytes,2,opt,name=member_address,json=memberAddress,proto3" json:"member_address,omitempty"`
 	// The caller is about to name the node as a founder, so the token must be durable.
-	StoresToken   bool `protobuf:"varint,3,opt,name=stores_token,json=storesToken,proto3" json:"stores_token,omitempty"`
+	StoresToken bool `protobuf:"varint,3,opt,name=stores_token,json=storesToken,proto3" json:"stores_token,omitempty"`
+	// A member that has restarted sets these, to exchange addresses with the other members.
+	ClusterId     uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId        uint32 `protobuf:"varint,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1488,20 @@ func (x *ProbeRequest) GetStoresToken() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ProbeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The random identifier of the node's data directory.
@@ -1501,6 +1518,8 @@ type ProbeResponse struct {
 	ProtocolVersion uint32 `protobuf:"varint,8,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Why a node without a cluster may not found one, or empty.
 	FoundingRefusal string `protobuf:"bytes,9,opt,name=founding_refusal,json=foundingRefusal,proto3" json:"founding_refusal,omitempty"`
+	// The addresses of the members that have sent this process a probe with its cluster_id, by node ID.
+	MemberAddresses map[uint32]string `protobuf:"bytes,10,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1596,6 +1615,13 @@ func (x *ProbeResponse) GetFoundingRefusal() string {
 		return x.FoundingRefusal
 	}
 	return ""
+}
+
+func (x *ProbeResponse) GetMemberAddresses() map[uint32]string {
+	if x != nil {
+		return x.MemberAddresses
+	}
+	return nil
 }
 
 type JoinRequest struct {
@@ -1839,11 +1865,14 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\tR\x06tokens\"6\n" +
 	"\x15CreateClusterResponse\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x83\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\xbb\x01\n" +
 	"\fProbeRequest\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12%\n" +
 	"\x0emember_address\x18\x02 \x01(\tR\rmemberAddress\x12!\n" +
-	"\fstores_token\x18\x03 \x01(\bR\vstoresToken\"\xa4\x02\n" +
+	"\fstores_token\x18\x03 \x01(\bR\vstoresToken\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x05 \x01(\rR\x06nodeId\"\xc4\x03\n" +
 	"\rProbeResponse\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1854,7 +1883,12 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bfounding\x18\x06 \x01(\fR\bfounding\x12\x17\n" +
 	"\anode_id\x18\a \x01(\rR\x06nodeId\x12)\n" +
 	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\x12)\n" +
-	"\x10founding_refusal\x18\t \x01(\tR\x0ffoundingRefusal\"r\n" +
+	"\x10founding_refusal\x18\t \x01(\tR\x0ffoundingRefusal\x12Z\n" +
+	"\x10member_addresses\x18\n" +
+	" \x03(\v2/.tidemark.v1.ProbeResponse.MemberAddressesEntryR\x0fmemberAddresses\x1aB\n" +
+	"\x14MemberAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1887,7 +1921,7 @@ func file_api_tidemarkpb_admin_proto_rawDescGZIP() []byte {
 	return file_api_tidemarkpb_admin_proto_rawDescData
 }
 
-var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_tidemarkpb_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),    // 0: tidemark.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),              // 1: tidemark.v1.NodeStatus
@@ -1913,48 +1947,50 @@ var file_api_tidemarkpb_admin_proto_goTypes = []any{
 	(*JoinRequest)(nil),             // 21: tidemark.v1.JoinRequest
 	(*JoinResponse)(nil),            // 22: tidemark.v1.JoinResponse
 	nil,                             // 23: tidemark.v1.NodeStatus.CountersEntry
-	(*Route)(nil),                   // 24: tidemark.v1.Route
-	(*Span)(nil),                    // 25: tidemark.v1.Span
-	(*Error)(nil),                   // 26: tidemark.v1.Error
+	nil,                             // 24: tidemark.v1.ProbeResponse.MemberAddressesEntry
+	(*Route)(nil),                   // 25: tidemark.v1.Route
+	(*Span)(nil),                    // 26: tidemark.v1.Span
+	(*Error)(nil),                   // 27: tidemark.v1.Error
 }
 var file_api_tidemarkpb_admin_proto_depIdxs = []int32{
 	23, // 0: tidemark.v1.NodeStatus.counters:type_name -> tidemark.v1.NodeStatus.CountersEntry
 	2,  // 1: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
-	24, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
+	25, // 2: tidemark.v1.ReplicaStatus.route:type_name -> tidemark.v1.Route
 	5,  // 3: tidemark.v1.ClusterStatus.directory:type_name -> tidemark.v1.ShardStatus
 	1,  // 4: tidemark.v1.ClusterStatus.nodes:type_name -> tidemark.v1.NodeStatus
 	5,  // 5: tidemark.v1.ClusterStatus.shards:type_name -> tidemark.v1.ShardStatus
-	24, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
+	25, // 6: tidemark.v1.ShardStatus.route:type_name -> tidemark.v1.Route
 	9,  // 7: tidemark.v1.ShardStatus.recovery_permit:type_name -> tidemark.v1.RecoveryPermit
-	25, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
-	25, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
+	26, // 8: tidemark.v1.VerifyRequest.span:type_name -> tidemark.v1.Span
+	26, // 9: tidemark.v1.ShardVerification.span:type_name -> tidemark.v1.Span
 	8,  // 10: tidemark.v1.ShardVerification.replicas:type_name -> tidemark.v1.ReplicaDigest
-	26, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
+	27, // 11: tidemark.v1.ReplicaDigest.error:type_name -> tidemark.v1.Error
 	10, // 12: tidemark.v1.RecoveryPermit.replicas:type_name -> tidemark.v1.RecoveryReplica
 	9,  // 13: tidemark.v1.RecoverRequest.permits:type_name -> tidemark.v1.RecoveryPermit
-	0,  // 14: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
-	3,  // 15: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
-	6,  // 16: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
-	11, // 17: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
-	13, // 18: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
-	15, // 19: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
-	17, // 20: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
-	19, // 21: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
-	21, // 22: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
-	1,  // 23: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
-	4,  // 24: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
-	7,  // 25: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
-	12, // 26: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
-	14, // 27: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
-	16, // 28: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
-	18, // 29: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
-	20, // 30: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
-	22, // 31: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
-	23, // [23:32] is the sub-list for method output_type
-	14, // [14:23] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 14: tidemark.v1.ProbeResponse.member_addresses:type_name -> tidemark.v1.ProbeResponse.MemberAddressesEntry
+	0,  // 15: tidemark.v1.Admin.GetNodeStatus:input_type -> tidemark.v1.GetNodeStatusRequest
+	3,  // 16: tidemark.v1.Admin.GetClusterStatus:input_type -> tidemark.v1.GetClusterStatusRequest
+	6,  // 17: tidemark.v1.Admin.Verify:input_type -> tidemark.v1.VerifyRequest
+	11, // 18: tidemark.v1.Admin.Recover:input_type -> tidemark.v1.RecoverRequest
+	13, // 19: tidemark.v1.Admin.FinalizeVersion:input_type -> tidemark.v1.FinalizeVersionRequest
+	15, // 20: tidemark.v1.Formation.GetFounders:input_type -> tidemark.v1.GetFoundersRequest
+	17, // 21: tidemark.v1.Formation.CreateCluster:input_type -> tidemark.v1.CreateClusterRequest
+	19, // 22: tidemark.v1.Formation.Probe:input_type -> tidemark.v1.ProbeRequest
+	21, // 23: tidemark.v1.Formation.Join:input_type -> tidemark.v1.JoinRequest
+	1,  // 24: tidemark.v1.Admin.GetNodeStatus:output_type -> tidemark.v1.NodeStatus
+	4,  // 25: tidemark.v1.Admin.GetClusterStatus:output_type -> tidemark.v1.ClusterStatus
+	7,  // 26: tidemark.v1.Admin.Verify:output_type -> tidemark.v1.ShardVerification
+	12, // 27: tidemark.v1.Admin.Recover:output_type -> tidemark.v1.RecoverResponse
+	14, // 28: tidemark.v1.Admin.FinalizeVersion:output_type -> tidemark.v1.FinalizeVersionResponse
+	16, // 29: tidemark.v1.Formation.GetFounders:output_type -> tidemark.v1.GetFoundersResponse
+	18, // 30: tidemark.v1.Formation.CreateCluster:output_type -> tidemark.v1.CreateClusterResponse
+	20, // 31: tidemark.v1.Formation.Probe:output_type -> tidemark.v1.ProbeResponse
+	22, // 32: tidemark.v1.Formation.Join:output_type -> tidemark.v1.JoinResponse
+	24, // [24:33] is the sub-list for method output_type
+	15, // [15:24] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_admin_proto_init() }
@@ -1969,7 +2005,7 @@ func file_api_tidemarkpb_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_admin_proto_rawDesc), len(file_api_tidemarkpb_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -15,7 +15,9 @@ var seedMethod = rpc.NewMethod[directorypb.Seed, directorypb.Seed](40)
 
 // ObservePeer adds a node, which the transport can reach, to those that are asked for the directory.
 func (directory *Directory) ObservePeer(node identity.NodeID) {
-	directory.observedPeers = append(directory.observedPeers, node)
+	if !slices.Contains(directory.observedPeers, node) {
+		directory.observedPeers = append(directory.observedPeers, node)
+	}
 }
 
 // listKnownNodes returns the nodes that may know where the directory is, some of them repeatedly.

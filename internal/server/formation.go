@@ -15,7 +15,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
-	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/recipient"
 	"github.com/wilvane/tidemark/internal/transport"
 )
@@ -53,6 +52,8 @@ func (service *formationService) Probe(_ context.Context, request *pb.ProbeReque
 			server.contacts.addAddress(request.MemberAddress)
 		}
 		response.FoundingRefusal = server.describeFoundingRefusal()
+	} else if request.ClusterId == uint64(stored.ClusterID) {
+		response.MemberAddresses = server.memberAddresses.addAddress(request.NodeId, request.MemberAddress)
 	}
 	return response, nil
 }
@@ -199,33 +200,6 @@ func (server *Server) tryFindCluster(ctx context.Context, stored *nodeIdentity) 
 		return fmt.Errorf("%w to register through %s: %s", errNotYet, address, status.Convert(err).Message())
 	}
 	return stored.adoptRegistration(response.Registration)
-}
-
-// checkJoinAddresses tells the transport where the nodes at the --join addresses are, so that a
-// cluster finds itself even if every address has changed. It returns an error if other nodes
-// answer there, and all of them belong to another cluster.
-func (server *Server) checkJoinAddresses(ctx context.Context) error {
-	stored := server.identity.Load()
-	var mismatch error
-	var hasPeer bool
-	for _, result := range server.probeAddresses(ctx, server.config.JoinAddresses, &pb.ProbeRequest{}) {
-		switch response := result.response; {
-		case response.GetClusterId() == 0 || response.Token == stored.Token:
-		case response.ClusterId == uint64(stored.ClusterID):
-			hasPeer = true
-			server.loop.Post(func() {
-				server.network.AnnounceAddress(identity.NodeID(response.NodeId), response.Address)
-				server.node.Directory.ObservePeer(identity.NodeID(response.NodeId))
-			})
-		default:
-			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
-				server.config.DataDirectory, stored.ClusterID, result.address, response.ClusterId)
-		}
-	}
-	if hasPeer {
-		return nil
-	}
-	return mismatch
 }
 
 // storeToken makes the token of a node without a cluster durable.

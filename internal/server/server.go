@@ -55,7 +55,8 @@ type Server struct {
 	// formationMutex lets one attempt at a time found or join a cluster.
 	formationMutex sync.Mutex
 	// contacts holds the members that have called while the node had no cluster.
-	contacts contactList
+	contacts        contactList
+	memberAddresses addressTable
 	// startupReason says what the node waits for. It is nil once the node runs, and the fields
 	// below do not change from then on.
 	startupReason atomic.Pointer[string]
@@ -199,6 +200,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 			return err
 		}
 	}
+	go server.exchangeAddresses(ctx)
 	go server.announceCluster(ctx)
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {

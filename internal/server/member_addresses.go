@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// addressTable holds the addresses that restarted members have given. The directory needs them to elect a
+// leader, and so cannot supply them. It is safe for concurrent use.
+type addressTable struct {
+	mutex     sync.Mutex
+	addresses map[uint32]string
+}
+
+// addAddress returns a copy of the table.
+func (table *addressTable) addAddress(nodeID uint32, address string) map[uint32]string {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.addresses == nil {
+		table.addresses = map[uint32]string{}
+	}
+	table.addresses[nodeID] = address
+	return maps.Clone(table.addresses)
+}
+
+// exchangeAddresses repeats checkJoinAddresses until the node has reached the directory, or ctx ends.
+func (server *Server) exchangeAddresses(ctx context.Context) {
+	const minDelay, maxDelay = 500 * time.Millisecond, 5 * time.Second
+	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		if isSynced, _ := readOnLoop(ctx, server, server.node.Directory.IsSynced); isSynced {
+			return
+		}
+		if err := server.checkJoinAddresses(ctx); err != nil {
+			server.logger.Warn("--join names no node of this cluster", "error", err)
+		}
+	}
+}
+
+// checkJoinAddresses tells the transport where the nodes at the --join addresses and their callers are,
+// so that a cluster finds itself even if every address has changed. It returns an error if other nodes
+// answer there, and all of them belong to another cluster.
+func (server *Server) checkJoinAddresses(ctx context.Context) error {
+	stored := server.identity.Load()
+	request := &pb.ProbeRequest{ClusterId: uint64(stored.ClusterID), NodeId: uint32(stored.NodeID)}
+	var mismatch error
+	var hasPeer bool
+	for _, result := range server.probeAddresses(ctx, server.config.JoinAddresses, request) {
+		switch response := result.response; {
+		case response.GetClusterId() == 0:
+		case response.ClusterId == uint64(stored.ClusterID):
+			isPeer := response.Token != stored.Token
+			hasPeer = hasPeer || isPeer
+			server.loop.Post(func() {
+				if isPeer {
+					server.network.AnnounceAddress(identity.NodeID(response.NodeId), response.Address)
+					server.node.Directory.ObservePeer(identity.NodeID(response.NodeId))
+				}
+				for nodeID, address := range response.MemberAddresses {
+					if identity.NodeID(nodeID) != stored.NodeID {
+						server.network.AnnounceAddress(identity.NodeID(nodeID), address)
+					}
+				}
+			})
+		default:
+			mismatch = fmt.Errorf("data directory %s belongs to cluster %d, but the --join address %s belongs to cluster %d",
+				server.config.DataDirectory, stored.ClusterID, result.address, response.ClusterId)
+		}
+	}
+	if hasPeer {
+		return nil
+	}
+	return mismatch
+}
