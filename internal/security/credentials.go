@@ -17,6 +17,8 @@ import (
 type credentialSet struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	// expiryTime is set only for a node.
+	expiryTime time.Time
 }
 
 // readPEM drops a byte-order mark, which would hide the first block.
@@ -47,20 +49,36 @@ func loadCredentialSet(directory string, files KeyPair) (*credentialSet, error) 
 
 // verifyChain checks a leaf and its intermediates, for every usage.
 func (set *credentialSet) verifyChain(chain []*x509.Certificate, usages ...x509.ExtKeyUsage) error {
-	if len(chain) == 0 {
-		return errors.New("no certificate was presented")
-	}
-	options := x509.VerifyOptions{Roots: set.authorities, Intermediates: x509.NewCertPool()}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
 	for _, usage := range usages {
-		options.KeyUsages = []x509.ExtKeyUsage{usage}
-		if _, err := chain[0].Verify(options); err != nil {
+		if _, err := set.findPaths(chain, usage); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findPaths returns each valid path from the leaf of chain to an authority.
+func (set *credentialSet) findPaths(chain []*x509.Certificate, usage x509.ExtKeyUsage) ([][]*x509.Certificate, error) {
+	if len(chain) == 0 {
+		return nil, errors.New("no certificate was presented")
+	}
+	options := x509.VerifyOptions{Roots: set.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return chain[0].Verify(options)
+}
+
+// findExpiryTime returns when the last valid path of chain ends.
+func (set *credentialSet) findExpiryTime(chain []*x509.Certificate) (expiryTime time.Time, err error) {
+	paths, err := set.findPaths(chain, x509.ExtKeyUsageServerAuth)
+	for _, path := range paths {
+		first := slices.MinFunc(path, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+		if first.NotAfter.After(expiryTime) {
+			expiryTime = first.NotAfter
+		}
+	}
+	return expiryTime, err
 }
 
 func verifyNodeName(chain []*x509.Certificate) error {
@@ -136,6 +154,9 @@ func (credentials *NodeCredentials) Reload() (hasChanged bool, err error) {
 	if err == nil {
 		err = set.verifyNode(chain)
 	}
+	if err == nil {
+		set.expiryTime, err = set.findExpiryTime(chain)
+	}
 	if err != nil {
 		return false, fmt.Errorf("%s: %w", files.CertificatePath, err)
 	}
@@ -164,9 +185,9 @@ func (credentials *NodeCredentials) WatchFiles(done <-chan struct{}, interval ti
 	}
 }
 
-// GetExpiryTime returns the end of the node certificate's validity.
+// GetExpiryTime returns when the node's certificate, or an authority that it needs, expires.
 func (credentials *NodeCredentials) GetExpiryTime() time.Time {
-	return credentials.current.Load().certificate.Leaf.NotAfter
+	return credentials.current.Load().expiryTime
 }
 
 // NewServerConfig returns a configuration that accepts the certificates of clients and nodes.
