@@ -86,7 +86,7 @@ func newDebugLogCommand(app *app) *cobra.Command {
 
 func (app *app) readLog(dataDirectory string, shardID uint64) (*logDump, error) {
 	dump, replicas := &logDump{}, map[raftlog.GroupKey]logReplica{}
-	summary, err := raftlog.Scan(osfs.New(), filepath.Join(dataDirectory, "log"), func(_ uint64, record *raftlog.Record) {
+	summary, err := raftlog.Scan(osfs.NewReadOnly(), filepath.Join(dataDirectory, "log"), func(_ uint64, record *raftlog.Record) {
 		replicas[record.Key] = logReplica{
 			ShardID: uint64(record.Key.ShardID), ReplicaID: uint64(record.Key.ReplicaID), Term: record.State.Term,
 			CommitIndex: record.State.Commit, LastIndex: record.PreviousIndex + uint64(len(record.Entries)),

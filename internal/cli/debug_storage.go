@@ -75,10 +75,13 @@ func (app *app) dumpTable(path string, entryLimit uint64) (*tableDump, error) {
 	if !isTable {
 		return nil, newInputError("%s is not a table: expected a name such as %s", path, table.Number(42).GetFileName())
 	}
-	store := table.NewStore(table.Options{FS: osfs.New(), Directory: filepath.Dir(path), MaxOpenFiles: 1})
+	store := table.NewStore(table.Options{FS: osfs.NewReadOnly(), Directory: filepath.Dir(path), MaxOpenFiles: 1})
 	defer store.Close()
 	opened, err := store.OpenTable(number)
 	if err != nil {
+		return nil, err
+	}
+	if err := opened.VerifyMetadata(); err != nil {
 		return nil, err
 	}
 	dump := &tableDump{app.formatRawSpan(opened.Span), opened.EntryCount, opened.RawBytes, opened.FileBytes, opened.MinTimestamp, opened.MaxTimestamp, nil}
@@ -120,7 +123,7 @@ func newDebugManifestCommand(app *app) *cobra.Command {
 		Example: "  tidemark debug manifest data/tables/MANIFEST",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			checkpoints, err := manifest.ReadFile(osfs.New(), arguments[0])
+			checkpoints, err := manifest.ReadFile(osfs.NewReadOnly(), arguments[0])
 			if err != nil {
 				return err
 			}

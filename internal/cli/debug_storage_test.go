@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,8 +33,17 @@ func TestDebugTableAndManifest(t *testing.T) {
 	require.Contains(t, runner.requireExit(0, "debug", "table", tablePath, "--entries", "5").stdout, `"hello\n"`)
 	require.Equal(t, []entryDump{{"greeting", 20, "delete", ""}}, runJSON[tableDump](runner, "debug", "table", tablePath, "--entries", "1").Entries)
 
+	// Even root cannot open an executable for writing while it runs, as on a read-only mount.
+	require.NotContains(t, runner.runWithInput("", "debug", "manifest", "/proc/self/exe").stderr, "text file busy")
+
 	contents, err := os.ReadFile(tablePath)
 	require.NoError(t, err)
+	for offset := range contents {
+		changed := slices.Clone(contents)
+		changed[offset] ^= 1
+		require.NoError(t, os.WriteFile(tablePath, changed, 0o600))
+		require.NotEqual(t, exitSuccess, runner.runWithInput("", "debug", "table", tablePath).exitCode, "offset %d of %d", offset, len(contents))
+	}
 	contents[3]++
 	require.NoError(t, os.WriteFile(tablePath, contents, 0o600))
 	require.Contains(t, runner.runWithInput("", "debug", "table", tablePath).stderr, "block at offset 0: checksum mismatch")

@@ -30,6 +30,13 @@ func (fileSystem) Create(path string) (env.File, error) {
 
 func (fileSystem) Open(path string) (env.File, error) { return openFile(path, os.O_RDWR) }
 
+// NewReadOnly returns a file system that opens files only for reading, as a read-only mount requires.
+func NewReadOnly() env.FS { return readOnlyFileSystem{} }
+
+type readOnlyFileSystem struct{ fileSystem }
+
+func (readOnlyFileSystem) Open(path string) (env.File, error) { return openFile(path, os.O_RDONLY) }
+
 // Remove frees the file's blocks in steps, as Truncate does, unless something else can still read them.
 func (fileSystem) Remove(path string) error {
 	handle, err := os.OpenFile(path, os.O_WRONLY|unix.O_NOFOLLOW, 0)
