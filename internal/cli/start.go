@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/hex"
 	"fmt"
 	"io"
@@ -71,7 +72,7 @@ func (flags *splitFlags) getKeys(app *app) (keys [][]byte, err error) {
 			return nil, err
 		}
 		err = readLines(input, func(line []byte) error {
-			key, err := hex.AppendDecode(nil, line)
+			key, err := hex.AppendDecode(nil, bytes.TrimSpace(line))
 			keys = append(keys, key)
 			return err
 		})
@@ -107,9 +108,18 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			// A node outlives its terminal and the reader of its log.
 			signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
-			if config.Logger, err = newLogger(app.stderr, logFormat, logLevel); err != nil {
+			log := newLogWriter()
+			if config.Logger, err = newLogger(log, logFormat, logLevel); err != nil {
 				return err
 			}
+			go log.copyRecords(app.stderr, func(recordCount int) {
+				config.Logger.Warn("dropped log records while standard error was blocked", "record_count", recordCount)
+			})
+			defer func() {
+				if !log.close() {
+					app.stderr = io.Discard // The final error message would block the exit.
+				}
+			}()
 			if config.SplitKeys, err = splits.getKeys(app); err != nil {
 				return err
 			}

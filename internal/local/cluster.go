@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/google/renameio/v2"
 
 	"github.com/wilvane/tidemark/internal/identity"
@@ -356,13 +355,4 @@ func (cluster *Cluster) describeProcess(node *Node) (*Process, error) {
 		cluster.options.ConfigureProcess(node, process)
 	}
 	return process, nil
-}
-
-// GetDefaultMemoryBytes returns half of the memory of the container, or else of the machine.
-func GetDefaultMemoryBytes() (int64, error) {
-	totalBytes, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	if err != nil {
-		return 0, fmt.Errorf("read the machine's memory size for --memory: %w", err)
-	}
-	return int64(totalBytes / 2), nil
 }
