@@ -13,6 +13,9 @@ after it has fetched and saved the catalog up to the sequence of a linearizable 
 so such a voter is checked against the saved catalog, and the directory's descriptor is saved at once. A disk with an old manifest and an old catalog counts as
 damaged until its node has saved the current records.
 
+A split can recreate a removed child too, if a repaired parent repeats it. That child is erased as it starts, not up to a second later
+(`TestSplitDoesNotRecreateAChildThatTheDirectoryProvesRemoved`).
+
 The first version started the read at the first snapshot. That cost each node's first move a refusal and 200 ms, which a scenario on clocks noticed. The read that
 each process makes as it starts serves instead.
 

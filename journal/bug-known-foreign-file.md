@@ -11,7 +11,7 @@ checksums, as the tester suggested, would have made the node delete the file as 
 a last segment without an owner, which covers a whole directory of 0.1.0. The directory cache had the same gap, and a foreign one made the node erase its replicas. It names its cluster too.
 
 **Still open.** A file of an earlier release names no owner, so one that was swapped in before the upgrade is adopted; nothing in it could tell. A table of 0.1.0 has no ID, so it can also be swapped
-for another one of 0.1.0 with the same number, until a compaction rewrites it. `tidemark verify` finds both.
+for another one of 0.1.0 with the same number, until a compaction rewrites it. `tidemark verify` shows whether the replicas' rows differ.
 
 **Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade` and `TestCacheOfAnotherClusterRemovesNoReplica`. `TestUpgradeRefusesASegmentOfAnotherNode` is expected to fail.
 

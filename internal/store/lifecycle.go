@@ -58,6 +58,9 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
 		store.startReplica(local, incarnation, campaignDelay)
+		if store.isRemoved(local.id, local.replicaID) { // The split is late, or a repaired parent has repeated it.
+			store.removeShard(local)
+		}
 	}
 }
 
