@@ -7,13 +7,15 @@ import (
 	"sync/atomic"
 )
 
-// Budget evicts whole accounts, in CLOCK order. It is safe for concurrent use.
+// Budget evicts whole accounts, in CLOCK order. It spares the preferred accounts while they take at most
+// half of its limit. It is safe for concurrent use.
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
-	// mutex guards accounts and their fields. It is never held while an owner is called.
-	mutex    sync.Mutex
-	accounts list.List
+	// mutex guards preferredBytes, accounts and their fields. It is never held while an owner is called.
+	mutex          sync.Mutex
+	preferredBytes int64
+	accounts       list.List
 }
 
 // New returns a budget of limitBytes.
@@ -34,9 +36,13 @@ func (budget *Budget) EvictExcess() {
 func (budget *Budget) selectEvictedAccount() *Account {
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
-	for remainingCount := budget.accounts.Len(); budget.accounts.Len() > 0; remainingCount-- {
+	sparesPreferred, accountCount := budget.preferredBytes <= budget.limitBytes/2, budget.accounts.Len()
+	for step := range 2 * accountCount {
 		account := budget.accounts.Front().Value.(*Account)
-		if budget.accounts.MoveToBack(account.element); !account.isUsed.Swap(false) || remainingCount == 0 {
+		if budget.accounts.MoveToBack(account.element); sparesPreferred && account.isPreferred {
+			continue
+		}
+		if !account.isUsed.Swap(false) || step >= accountCount {
 			return account
 		}
 	}
@@ -45,9 +51,10 @@ func (budget *Budget) selectEvictedAccount() *Account {
 
 // Account is one owner's share of a Budget. The zero value counts nothing.
 type Account struct {
-	budget *Budget
-	evict  func()
-	isUsed atomic.Bool
+	budget      *Budget
+	evict       func()
+	isUsed      atomic.Bool
+	isPreferred bool
 
 	// element is set while byteCount is positive, so the budget refers to no owner without memory.
 	element   *list.Element
@@ -59,6 +66,12 @@ type Account struct {
 // It may run on any goroutine, also concurrently with itself.
 func (account *Account) JoinBudget(budget *Budget, evict func()) {
 	account.budget, account.evict = budget, evict
+}
+
+// JoinBudgetAsPreferred is JoinBudget for a small cache that is rebuilt from the larger ones.
+func (account *Account) JoinBudgetAsPreferred(budget *Budget, evict func()) {
+	account.JoinBudget(budget, evict)
+	account.isPreferred = true
 }
 
 // MarkUsed spares the account from the next round of eviction.
@@ -96,7 +109,9 @@ func (account *Account) updateSize(modify func()) {
 	if modify(); account.isClosed || account.byteCount < 0 {
 		account.byteCount = 0
 	}
-	budget.usedBytes.Add(account.byteCount - previousBytes)
+	if budget.usedBytes.Add(account.byteCount - previousBytes); account.isPreferred {
+		budget.preferredBytes += account.byteCount - previousBytes
+	}
 	if account.byteCount > 0 && account.element == nil {
 		account.element = budget.accounts.PushBack(account)
 	} else if account.byteCount == 0 && account.element != nil {
