@@ -18,6 +18,8 @@ const maxSummaryRowCount, maxSummaryBytes = 128, 32 << 10
 type spanSummary struct {
 	span      keyspan.Span
 	timestamp hlc.Timestamp
+	// The summary lacks the rows at or below writtenAfter, so it serves only the scans that omit them too.
+	writtenAfter hlc.Timestamp
 	// rows may extend beyond span.
 	rows *summaryRows
 	// ancestorCount is the length of the chain of summaries that this one replaced.

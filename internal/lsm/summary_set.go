@@ -27,8 +27,9 @@ type summaryList []*spanSummary
 
 // summarySet holds the summaries of one tree. It is never stored or replicated.
 type summarySet struct {
-	// Generation 0 has the newest summaries, and historicalGeneration those of reads below them. A replaced
-	// summary serves slightly older reads from firstReplacedGeneration, every eighth from the next, and so on.
+	// Generation 0 has the newest summaries, and historicalGeneration those of reads below them or with
+	// writtenAfter. A replaced summary serves slightly older reads from firstReplacedGeneration, every eighth
+	// from the next, and so on.
 	generations    atomic.Pointer[[generationCount]summaryList]
 	publishedCount atomic.Int64
 	// excessWork is that of the scans since the last draft.
@@ -84,7 +85,7 @@ func (list summaryList) addSummary(added *spanSummary, maxBytes int) summaryList
 // findFirstPart returns the part of span that a scan reads first, and the summary of that part or nil.
 // Below gcThreshold, a point delete or a tombstone over a summary's row may be gone.
 func (set *summarySet) findFirstPart(span keyspan.Span, isReverse bool,
-	gcThreshold, readTimestamp hlc.Timestamp) (_ keyspan.Span, newest *spanSummary) {
+	gcThreshold, writtenAfter, readTimestamp hlc.Timestamp) (_ keyspan.Span, newest *spanSummary) {
 	generations, hasNewerSummary := set.generations.Load(), false
 	if generations == nil {
 		return span, nil
@@ -96,7 +97,9 @@ func (set *summarySet) findFirstPart(span keyspan.Span, isReverse bool,
 			if isReverse {
 				summary = list[high-1-offset]
 			}
-			if offset < maxSkippedSummaryCount && (summary.timestamp < gcThreshold || summary.timestamp > readTimestamp) {
+			isUsable := gcThreshold <= summary.timestamp && summary.timestamp <= readTimestamp &&
+				summary.writtenAfter <= writtenAfter && writtenAfter < summary.timestamp
+			if offset < maxSkippedSummaryCount && !isUsable {
 				hasNewerSummary = hasNewerSummary || summary.timestamp > readTimestamp
 				continue
 			}
@@ -110,7 +113,7 @@ func (set *summarySet) findFirstPart(span keyspan.Span, isReverse bool,
 			}
 			break
 		}
-		if !hasNewerSummary {
+		if !hasNewerSummary && writtenAfter == 0 {
 			break
 		}
 	}
@@ -124,7 +127,7 @@ func (set *summarySet) findFirstPart(span keyspan.Span, isReverse bool,
 }
 
 // beginDraft returns a summary for a scan of span that starts after this call, or nil if view is outdated.
-func (set *summarySet) beginDraft(view *View, span keyspan.Span, readTimestamp hlc.Timestamp) *spanSummary {
+func (set *summarySet) beginDraft(view *View, span keyspan.Span, writtenAfter, readTimestamp hlc.Timestamp) *spanSummary {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	// A write either precedes this store, and is in the current view, or observes it.
@@ -133,7 +136,7 @@ func (set *summarySet) beginDraft(view *View, span keyspan.Span, readTimestamp h
 		return nil
 	}
 	set.excessWork.Store(0)
-	draft := &spanSummary{span: cloneSpan(span), timestamp: readTimestamp, rows: &summaryRows{}}
+	draft := &spanSummary{span: cloneSpan(span), timestamp: readTimestamp, writtenAfter: writtenAfter, rows: &summaryRows{}}
 	set.drafts = append(set.drafts, draft)
 	return draft
 }
@@ -157,7 +160,7 @@ func (set *summarySet) endDraft(draft *spanSummary, span keyspan.Span) {
 	draft.rows.lastUse.Store(set.publishedCount.Add(1))
 	low, high := generations[0].findOverlap(span)
 	overlapped, target := generations[0][low:high], 0
-	if slices.ContainsFunc(overlapped, func(other *spanSummary) bool { return other.timestamp > draft.timestamp }) {
+	if draft.writtenAfter != 0 || slices.ContainsFunc(overlapped, func(other *spanSummary) bool { return other.timestamp > draft.timestamp }) {
 		overlapped, target = nil, historicalGeneration
 	}
 	for _, replaced := range overlapped {
