@@ -129,7 +129,9 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	// Under a hold the command still evicts expired results, and keeps the shard's timestamp recent.
 	interval, threshold := store.getGCInterval(), store.limitGCTime(local, physicalTime).Add(-state.GCPolicy.GetHistory())
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.span))
-	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || store.isEarlyGCDue(local, heldThreshold) {
+	// After the history was raised, threshold stays below the shard's for the added time.
+	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
+	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue || store.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, retryFailure)
 	}
