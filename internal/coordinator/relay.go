@@ -52,7 +52,7 @@ func (coordinator *Coordinator) selectVoterPath(message *coordinatorpb.VoterRequ
 	first := message.Requests[0]
 	replicas := coordinator.getRoutes(first.IsDirectory).Find(first.Key).GetShard().GetReplicas()
 	for _, index := range coordinator.options.Random.Perm(len(replicas)) {
-		if node := replicas[index].GetNode(); node != coordinator.options.NodeID && coordinator.router.IsReachable(node) {
+		if node := replicas[index].GetNode(); node != coordinator.options.NodeID && coordinator.router.MayBeReachable(node) {
 			message.RelayedNodeId = uint32(voter)
 			return node
 		}
@@ -75,7 +75,7 @@ func (coordinator *Coordinator) relayVoterRequests(message *coordinatorpb.VoterR
 func (handler *shardHandler) relayRequest(route *pb.Route) bool {
 	coordinator, relay, leader := handler.coordinator, handler.request.Relay, identity.NodeID(route.GetLeaderNodeId())
 	if relay == nil || identity.NodeID(relay.LeaderNodeId) != leader || leader == coordinator.options.NodeID ||
-		!coordinator.router.IsReachable(leader) {
+		!coordinator.router.MayBeReachable(leader) {
 		return false
 	}
 	coordinator.stats.RelayCount++

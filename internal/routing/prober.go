@@ -65,6 +65,12 @@ func (prober *Prober) IsBypassed(node identity.NodeID) bool {
 	return state != nil && state.isBypassed
 }
 
+// isBypassOld reports whether no recent call has confirmed the bypass of node. Only calls to a leader end its
+// bypass, so that of a node which has stopped leading remains.
+func (prober *Prober) isBypassOld(node identity.NodeID, now time.Duration) bool {
+	return prober.IsBypassed(node) && now-prober.suspects[node].reportTime > suspicionLifetime
+}
+
 // ReportStall records that a call on segment waits for node, and appends the probes that are due to probes. The reports
 // of one sweep have the same now. jitter is random in [0, 1). The caller passes each probe to FinishProbe once.
 func (prober *Prober) ReportStall(probes []*Probe, node identity.NodeID, segment Segment, connections Connections,

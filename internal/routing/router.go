@@ -83,6 +83,11 @@ func (router *Router) IsReachable(node identity.NodeID) bool {
 	return router.options.IsUp(node) && !router.IsBypassed(node)
 }
 
+// MayBeReachable is IsReachable, except that it disregards an old bypass. It is for the two hops of a relay, which have no alternative.
+func (router *Router) MayBeReachable(node identity.NodeID) bool {
+	return router.IsReachable(node) || router.options.IsUp(node) && router.isBypassOld(node, router.options.Loop.GetMonotonicTime())
+}
+
 // GetRequestCount returns the number of unanswered requests to node.
 func (router *Router) GetRequestCount(node identity.NodeID) int { return router.nodes[node].count }
 
@@ -161,7 +166,7 @@ func (router *Router) SelectPath(retry *Retry, route *pb.Route, own identity.Nod
 	}
 	if leader != 0 && !router.IsReachable(leader) {
 		canRelay := func(node identity.NodeID) bool {
-			return node != own && router.IsReachable(node) && isResponsive(router, node)
+			return node != own && router.MayBeReachable(node) && isResponsive(router, node)
 		}
 		if node = retry.SelectNode(route, canRelay); node != 0 {
 			return node, leader
