@@ -303,8 +303,10 @@ func (monitor *Monitor) updateClockReference() {
 		}
 	}
 	monitor.wallTimes = wallTimes
-	// Fewer than three clocks cannot outvote a wrong one.
-	if len(wallTimes) >= 3 || len(monitor.peers) < 2 {
+	// Fewer than three clocks cannot outvote a wrong one. But the median of three lies between any two of them.
+	isAgreeingMajority := len(monitor.peers) == 2 && len(wallTimes) == 2 &&
+		time.Duration(wallTimes[0]-wallTimes[1]).Abs() <= monitor.options.Clock.GetMaxOffset()
+	if len(wallTimes) >= 3 || len(monitor.peers) < 2 || isAgreeingMajority {
 		slices.Sort(wallTimes)
 		lowerMedian, upperMedian := wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]
 		median := min(max(wallTime, lowerMedian), upperMedian)
