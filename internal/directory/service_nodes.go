@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -84,9 +86,37 @@ func (service *service) checkDecommission(transaction *transaction, id identity.
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 			"without node %d, %d active nodes are reachable, and each shard needs %d: add a node first", id, remainingCount, requiredCount)
 	}
+	if failure := service.checkSpareNodes(transaction, id); failure != nil {
+		return failure
+	}
 	if movingBytes > availableBytes {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 			"the nodes to remove hold %d bytes, and the others have %d bytes free", movingBytes, availableBytes)
+	}
+	return nil
+}
+
+// checkSpareNodes fails if the only nodes that could replace a replica of id have full disks.
+func (service *service) checkSpareNodes(transaction *transaction, id identity.NodeID) *pb.Error {
+	nodes := transaction.listNodes()
+	for _, shardID := range service.catalog.shardIDs {
+		voters := placement.GetVoters(service.catalog.getShard(shardID))
+		if !voters.Contains(id) {
+			continue
+		}
+		var fullIDs []uint32
+		hasSpare := slices.ContainsFunc(nodes, func(node *directorypb.NodeRecord) bool {
+			summary := service.getSummary(identity.NodeID(node.Id))
+			isCandidate := IsActive(node) && !voters.Contains(identity.NodeID(node.Id))
+			if isCandidate && summary.GetIsDiskFull() {
+				fullIDs = append(fullIDs, node.Id)
+			}
+			return isCandidate && summary != nil && !summary.IsDiskFull
+		})
+		if !hasSpare && len(fullIDs) > 0 {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
+				"no reachable node has space for shard %d: the disks of nodes %v are full; free space or add a node first", shardID, fullIDs)
+		}
 	}
 	return nil
 }

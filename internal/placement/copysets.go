@@ -163,9 +163,24 @@ func (builder *copysetBuilder) fill(members Copyset) Copyset {
 		if best == 0 {
 			break
 		}
+		if lowestPenalty >= zonePenalty {
+			best = cmp.Or(builder.findAbsentNode(members, zoneCounts), best)
+		}
 		members = members.Replace(0, best)
 	}
 	return members
+}
+
+// findAbsentNode returns the node of lowest degree that would keep the zone limit if it were live, or zero.
+// A move waits for it until it returns or is leaving.
+func (builder *copysetBuilder) findAbsentNode(members Copyset, zoneCounts map[string]int) (best identity.NodeID) {
+	for _, node := range builder.nodes {
+		if !node.IsLive && !node.IsLeaving && !members.Contains(node.ID) && zoneCounts[node.Zone] < builder.zoneLimit &&
+			(best == 0 || builder.getDegree(node.ID) < builder.getDegree(best)) {
+			best = node.ID
+		}
+	}
+	return best
 }
 
 // equalizeDegrees gives each node one position of a node whose degree is higher by two or more,
