@@ -1,0 +1,142 @@
+package simulation
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/transport"
+)
+
+func (scenario *scenario) isErasedAfter(receipt *pb.Purge, duration time.Duration) bool {
+	scenario.runFor(duration)
+	return scenario.describeErasure(receipt).State == pb.PurgeState_PURGE_STATE_ERASED
+}
+
+func TestPurgeIsErasedWithoutTheLinkBetweenALeaderAndAFollower(t *testing.T) {
+	runScenario(t, shortenHistory, func(scenario *scenario) {
+		scenario.transferLeader(identity.DirectoryShardID, scenario.machines[0])
+		scenario.transferLeader(firstShard, scenario.machines[1])
+		scenario.putKey(1, 1)
+		scenario.cutLink(scenario.machines[1], scenario.machines[2])
+		receipt := scenario.purgeKeys(1, 2)
+		assert.True(knownbug.ExpectFailure(scenario.t, "known-cut-link"), scenario.isErasedAfter(receipt, scenario.erasureDeadline))
+		scenario.world.Heal()
+		scenario.requireErasure(receipt)
+	})
+}
+
+func TestReceiptWaitsForARestoredDiskThatNeverReachedTheDirectory(t *testing.T) {
+	runScenario(t, shortenHistory, func(scenario *scenario) {
+		restored, put := scenario.machines[4], scenario.makePut(1)
+		require.Nil(scenario.t, scenario.tryWrite(put))
+		scenario.runFor(time.Second)
+		backup, receipt := restored.disk.Clone(), scenario.purgeKeys(1, 2)
+		scenario.requireErasure(receipt)
+		scenario.isolateMachines(restored)
+		restored.kill(time.Millisecond)
+		restored.disk, restored.isRolledBack, scenario.damaged[restored.id] = backup, true, true
+		require.True(scenario.t, scenario.runUntil(func() bool { return restored.node != nil }, time.Second))
+		scenario.runFor(time.Second)
+		restored.kill(forever)
+		isErased := scenario.isErasedAfter(receipt, scenario.erasureDeadline)
+		require.Equal(scenario.t, 1, scenario.countNodesWithValue(put))
+		assert.False(knownbug.ExpectFailure(scenario.t, "unreported-restored-disk"), isErased)
+	})
+}
+
+func TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure(t *testing.T) {
+	runScenario(t, func(parameters *parameters) { shortenHistory(parameters); addSixthMachine(parameters) }, func(scenario *scenario) {
+		spare, put := scenario.machines[founderCount], scenario.makePut(1)
+		require.Empty(scenario.t, spare.node.Store.ListReplicas())
+		spare.kill(forever)
+		require.Nil(scenario.t, scenario.tryWrite(put))
+		isErased := scenario.isErasedAfter(scenario.purgeKeys(1, 2), scenario.erasureDeadline)
+		require.Zero(scenario.t, scenario.countNodesWithValue(put))
+		assert.True(knownbug.ExpectFailure(scenario.t, "unrelated-failure-delays-erasure"), isErased)
+	})
+}
+
+func TestDelayedReportDoesNotCountAsARestoredDisk(t *testing.T) {
+	const delay = 40 * time.Second
+	runScenario(t, shortenHistory, func(scenario *scenario) {
+		leader, reporter := scenario.machines[0], scenario.machines[4]
+		scenario.transferLeader(identity.DirectoryShardID, leader)
+		scenario.putKey(1, 1)
+		startTime := scenario.getTime()
+		removeDelay := scenario.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, _ []byte) (time.Duration, bool) {
+			if from == reporter.id && to == leader.id && channel == transport.ChannelRPC {
+				return delay, false
+			}
+			return 0, false
+		})
+		scenario.runFor(2 * time.Second)
+		removeDelay()
+		receipt := scenario.purgeKeys(1, 2)
+		scenario.requireErasure(receipt)
+		isErased := true
+		for isErased && scenario.getTime() < startTime+delay+5*time.Second {
+			isErased = scenario.isErasedAfter(receipt, 100*time.Millisecond)
+		}
+		assert.True(knownbug.ExpectFailure(scenario.t, "delayed-report-regression"), isErased)
+	})
+}
+
+func TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt(t *testing.T) {
+	configure := func(parameters *parameters) {
+		shortenHistory(parameters)
+		parameters.historyDuration, parameters.erasureDeadline = 30*time.Second, 150*time.Second
+	}
+	t.Parallel()
+	runScript(t, 0, configure, func(scenario *scenario) {
+		const remainingTime = 25 * time.Second
+		scenario.runFor(10 * time.Second)
+		put := scenario.makePut(1)
+		require.Nil(scenario.t, scenario.tryWrite(put))
+		scenario.purgeKeys(1, 2)
+		for _, machine := range scenario.machines {
+			machine.kill(scenario.erasureDeadline - remainingTime)
+		}
+		scenario.runFor(scenario.erasureDeadline)
+		require.NoError(t, scenario.findProblem())
+		assert.Zero(knownbug.ExpectFailure(t, "erasure-late-after-outage"), scenario.countNodesWithValue(put))
+		require.True(t, scenario.waitUntil(func() bool { return scenario.countNodesWithValue(put) == 0 }, scenario.erasureDeadline))
+	})
+}
+
+func TestNameOfFormatVersion1KeepsNoHashOfErasedValues(t *testing.T) {
+	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
+		t, write := scenario.t, scenario.makePurge("job", 1)
+		write.Mutations = scenario.makePut(2).Mutations
+		encoded, err := (&pb.WriteRequest{RangeDeletes: write.RangeDeletes, Mutations: write.Mutations}).MarshalVT()
+		require.NoError(t, err)
+		hash := sha256.Sum256(encoded)
+		serveDirectory := func(request *pb.Request) *pb.Response {
+			response, err := scenario.serveDirectoryRequest(gateway, request)
+			require.NoError(t, err)
+			return response
+		}
+		require.Nil(t, scenario.serveWrite(gateway, write).Error)
+		key, claim := []byte("purge/claim/job"), &purgepb.Claim{}
+		require.NoError(t, claim.UnmarshalVT(serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.Value))
+		claim.Fingerprint = hash[:]
+		encoded, err = claim.MarshalVT()
+		require.NoError(t, err)
+		serveDirectory(&pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key, Value: encoded}}}})
+		rerun := scenario.makePurge("job", 1)
+		rerun.Mutations = write.Mutations
+		require.Nil(t, scenario.serveWrite(gateway, rerun).Error, "the hash is not that of format version 1")
+
+		scenario.eraseKeys(gateway, 2)
+		stored := serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.GetValue()
+		assert.False(knownbug.ExpectFailure(t, "old-name-keeps-value-hash"), bytes.Contains(stored, hash[:]))
+	})
+}

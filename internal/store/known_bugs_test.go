@@ -1,0 +1,115 @@
+package store
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
+)
+
+func TestResultsExpireAfterTheHistoryIsRaised(t *testing.T) {
+	isEvicted := func(history time.Duration) bool {
+		cluster := startTestCluster(t, 5)
+		cluster.world.RunFor(5 * time.Second)
+		for _, node := range cluster.nodes {
+			node.store.SetGCPolicy(cluster.makeGCPolicy(history, history+20*time.Second))
+		}
+		put := cluster.makePut("key", "value")
+		put.Write.Id.ClientId++
+		put.Write.Id.Timestamp -= uint64(shard.RequestLifetime - 10*time.Second)
+		cluster.sendToLeader(put)
+		cluster.world.RunFor(time.Minute)
+		machine := cluster.waitForLeader().store.shardsByID[testShardID].replica.GetMachine()
+		return machine.IsRequestExpired(shardpb.ConvertRequestID(put.Write.Id))
+	}
+	require.True(t, isEvicted(10*time.Second))
+	assert.True(t, isEvicted(time.Hour))
+}
+
+func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
+	const memoryBytes, purgeCount, spansPerPurge, boundBytes = 2 << 20, 20, 50, 2 << 10
+	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
+	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
+	for purgeIndex := range purgeCount {
+		request := cluster.makePut("a", "")
+		request.Write.Mutations, request.Write.Cutoff = nil, cutoff
+		for spanIndex := range spansPerPurge {
+			key := fmt.Appendf(nil, "tenant/%d/%d/%s", purgeIndex, spanIndex, makeIncompressibleValue(boundBytes))
+			request.Write.RangeDeletes = append(request.Write.RangeDeletes, pb.NewSpan(keyspan.FromKey(key)))
+		}
+		if failure := cluster.sendRequest(leader, request, 5*time.Second).Error; failure != nil {
+			require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
+		}
+		cluster.world.RunFor(200 * time.Millisecond)
+	}
+	assert.Less(knownbug.ExpectFailure(t, "known-tombstone-memory"), leader.store.GetStats().TombstoneBytes, int64(memoryBytes))
+}
+
+func TestReplicaMovesOffFullDisks(t *testing.T) {
+	cluster := startTestCluster(t, 6)
+	cluster.put("unflushed", "value")
+	cluster.fillDisks()
+	leader := cluster.waitForLeader()
+	info, _ := leader.findReplica(testShardID)
+	replaced := info.Descriptor.FindReplica(cluster.listFollowers()[0].id).GetReplicaID()
+	leader.process.Post(func() {
+		leader.store.AddReplica(testShardID, info.Descriptor.Generation, 6, replaced, func(failure *pb.Error) { require.Nil(t, failure) })
+	})
+	cluster.world.RunFor(time.Minute)
+	assert.True(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), cluster.nodes[5].isVerified())
+	for _, node := range cluster.nodes[:5] {
+		require.NoError(t, node.fileSystem.Remove("/data/filler"))
+	}
+	cluster.waitUntil("the move ends", time.Minute, cluster.nodes[5].isVerified)
+}
+
+func TestNodeOutlastsADiskThatAnotherProgramHasFilled(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	full := cluster.listFollowers()[0]
+	var failures []string
+	full.killOnFailure(&failures)
+	full.fileSystem.SetCapacity(64 << 20)
+	usage, err := full.fileSystem.GetDiskUsage("/data")
+	require.NoError(t, err)
+	filler, err := full.fileSystem.Create("/data/filler")
+	require.NoError(t, err)
+	require.NoError(t, filler.Truncate(int64(usage.AvailableBytes)))
+	for index := range 100 {
+		deletion := cluster.makePut(fmt.Sprint(index, makeIncompressibleValue(2<<10)), "")
+		deletion.Write.Mutations[0].Delete = true
+		cluster.sendToLeader(deletion)
+	}
+	cluster.world.RunFor(time.Second)
+	for _, failure := range failures {
+		require.Contains(t, failure, syscall.ENOSPC.Error())
+	}
+	assert.Empty(knownbug.ExpectFailure(t, "foreign-full-disk-exit"), failures)
+}
+
+func TestReadErrorInACompactionStopsNoNode(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.requestCheckpoints()
+	damaged, failedReadCount := cluster.listFollowers()[0], 0
+	tablePath := damaged.listTables()[0]
+	damaged.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationRead && path == tablePath {
+			failedReadCount++
+			return syscall.EIO
+		}
+		return nil
+	})
+	cluster.put("first", "newer value")    // The erasure of the older value needs a compaction.
+	cluster.world.RunFor(10 * time.Minute) // A node's failure ends the test.
+	require.Positive(t, failedReadCount)
+	require.NotContains(t, damaged.listTables(), tablePath)
+}

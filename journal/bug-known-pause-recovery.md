@@ -1,0 +1,16 @@
+# With 1,000 clients, a pause of 1 s is followed by seconds of high latency
+
+State: open
+
+**Found by:** the project's own review; the manual or the journal admitted it, and a model tester of access and limits showed it on real
+processes.
+
+**How it showed:** Near the machine's capacity, the write p99 from 2 to 7 s after the pause was 1.5 to 2.1 s, against 40 to 93 ms, in two of
+four runs. At lower rates it was normal. Eight other chaos scenarios missed a limit on time in the run that the manual reports.
+
+**Cause:** Not examined.
+
+**What is left:** No fix was attempted.
+
+**Test:** `TestLatencyIsNormalSoonAfterAPauseWithManyClients` in `internal/chaos`. It compares latencies, so it runs only with
+`FAIL_KNOWN_BUGS=1`, on an idle machine.

@@ -1,0 +1,14 @@
+# A dead node that never held a replica delays every receipt
+
+State: open
+
+**Found by:** an earlier review, whose fix was partial.
+
+**How it showed:** No file held the purged row, but the receipt was not `erased` by its deadline while a spare node was down.
+
+**Cause:** The cluster's watermark is the minimum over all nodes, and the directory does not know which spans a silent node's files can
+hold. Other faults of that review, on full disks, were reported as mostly fixed, and were not repeated here.
+
+**What is left:** No fix was attempted.
+
+**Test:** `TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure` in `internal/simulation`.
