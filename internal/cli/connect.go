@@ -32,7 +32,7 @@ func (app *app) dialClient(ctx context.Context) (*client.Client, error) {
 
 // connect returns a gRPC connection to whichever of --endpoints answers, for the administration
 // services. It is closed when the command ends.
-func (app *app) connect() (grpc.ClientConnInterface, error) {
+func (app *app) connect() (*failoverConnection, error) {
 	channels, err := app.openChannels()
 	if err != nil {
 		return nil, err

@@ -62,10 +62,9 @@ func (app *app) requestCutoff(ctx context.Context, spans []*pb.Span, startTime t
 		getDeadline()
 	}
 	request := &pb.GetTimestampRequest{Spans: spans, CutoffTimeoutNanoseconds: uint64(app.cutoffTimeout)}
-	endpoints := connection.(*failoverConnection).endpoints
-	answers, slots := make(chan cutoffAnswer, len(endpoints)), make(chan struct{}, cutoffEndpointCount)
+	answers, slots := make(chan cutoffAnswer, len(connection.endpoints)), make(chan struct{}, cutoffEndpointCount)
 	var calls sync.WaitGroup
-	for _, endpoint := range endpoints {
+	for _, endpoint := range connection.endpoints {
 		calls.Go(func() {
 			clusterID, err := recipient.FetchClusterID(ctx, endpoint)
 			if err != nil {

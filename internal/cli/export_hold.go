@@ -31,6 +31,9 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 		request.Timestamp = export.header.StartTimestamp
 	}
 	hold, err := callFleet(ctx, app, purges.CreateHold, request)
+	if getExitCode(err) == exitOutcomeUnknown { // The hold expires, and nothing was exported.
+		err = exitError{err, exitUnavailable}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("create the export's hold: %w", err)
 	}
@@ -61,7 +64,7 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 			return
 		}
 		_, err := callFleet(ctx, app, purges.ReleaseHold, &pb.ReleaseHoldRequest{Name: request.Name})
-		if err != nil && getExitCode(err) == exitUnavailable {
+		if code := getExitCode(err); code == exitUnavailable || code == exitOutcomeUnknown {
 			app.printProgress("The hold %s remains for up to %s: %v", request.Name, duration, err)
 		}
 	}, nil

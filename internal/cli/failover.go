@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -137,10 +140,23 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 		if err := connection.sendCall(ctx, pb.Purges_GetFence_FullMethodName, &pb.GetFenceRequest{SealSpans: sealSpans}, *field); err != nil {
 			return err
 		}
-		if err := connection.sendCall(ctx, method, request, response, options...); pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
+		if err := connection.sendChange(ctx, method, request, response, options...); pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
 			return err
 		}
 	}
+}
+
+// sendChange fails with OUTCOME_UNKNOWN if a change of holds or purge settings was sent and not refused. The commands
+// on roles, nodes and shards report their own progress.
+func (connection *failoverConnection) sendChange(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	var receiver peer.Peer
+	err := connection.sendCall(ctx, method, request, response, append(options, grpc.Peer(&receiver))...)
+	isUnanswered := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err))
+	isPurgesMethod := strings.HasPrefix(method, "/"+pb.Purges_ServiceDesc.ServiceName+"/")
+	if isPurgesMethod && isUnanswered && receiver.Addr != nil && !recipient.IsMismatch(err) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the change may have been applied: %s", status.Convert(err).Message())
+	}
+	return err
 }
 
 func (connection *failoverConnection) sendCall(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {

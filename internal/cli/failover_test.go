@@ -65,7 +65,7 @@ func TestAdministrationCallsFailOver(t *testing.T) {
 	}
 
 	_, err := connectToFakeNodes(t, failFromFirstCall(refuseCall), answerCall).ChangeSettings(t.Context(), &pb.ChangePurgeSettingsRequest{})
-	require.Equal(t, codes.Unavailable, status.Code(err), "a change is sent once")
+	require.Equal(t, exitOutcomeUnknown, getExitCode(err), "a change is sent once")
 	_, err = connectToFakeNodes(t, refuseCall, refuseCall).ListPurges(t.Context(), &pb.ListPurgesRequest{})
 	require.ErrorContains(t, err, "the node is starting")
 }
