@@ -51,3 +51,24 @@ func TestFenceLogSurvivesLeadersAndExpiresSafely(t *testing.T) {
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, recordChange(abandoned))
 	require.Zero(t, recordChange(issueFence()))
 }
+
+func TestOnePrincipalCannotStarveAnothersUpdate(t *testing.T) {
+	const floodCount = 100
+	cluster := newTestCluster(t, 5, directory.Tuning{})
+	attemptCount, finishedCount := 0, 0
+	update := func([]byte) ([]byte, *pb.Error) {
+		attemptCount++
+		return fmt.Append(nil, attemptCount), nil
+	}
+	via := cluster.nodes[0]
+	for range floodCount {
+		via.Loop.Post(func() {
+			via.Directory.ChangeSetting("shared", "neighbor", nil, update, func(*pb.Error) { finishedCount++ })
+		})
+	}
+	require.Nil(t, cluster.run(via, func(via *directory.Directory, done func(*pb.Error)) {
+		via.ChangeSetting("shared", "tenant", nil, update, done)
+	}))
+	require.Less(t, attemptCount, floodCount/5, "the neighbor's calls wait for each other, and the tenant's does not wait for them")
+	cluster.waitUntil("every call has finished", time.Minute, func() bool { return finishedCount == floodCount })
+}

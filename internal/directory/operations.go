@@ -156,7 +156,7 @@ func (directory *Directory) SplitShard(key []byte, done func(*pb.Error)) {
 // TransferLeader makes node the leader of a shard, until balancing or a failure changes it.
 func (directory *Directory) TransferLeader(request *pb.TransferLeaderRequest, done func(*pb.Error)) {
 	shardID, node := identity.ShardID(request.ShardId), identity.NodeID(request.NodeId)
-	directory.Sync(func(*pb.Error) {
+	directory.SyncRecords(func(*pb.Error) {
 		route := directory.GetRoute(shardID)
 		if route == nil {
 			done(directory.catalog.newMissingShardError(shardID))

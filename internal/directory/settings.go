@@ -30,14 +30,8 @@ func (directory *Directory) GetSettingSequence(name string) uint64 {
 // SyncSetting calls done once the node has a value of the setting that was current after the call began.
 // Sync alone does not ensure that, because a deposed leader may still answer reports.
 func (directory *Directory) SyncSetting(name string, done func(*pb.Error)) {
-	directory.readSetting(name, nil, func(_ bool, failure *pb.Error) { done(failure) })
-}
-
-// readSetting is SyncSetting that also checks change, and reports whether an earlier attempt has applied it.
-func (directory *Directory) readSetting(name string, change *Change, done func(isRepeated bool, failure *pb.Error)) {
-	request := &directorypb.ServiceRequest{ReadSetting: name, Change: change}
-	directory.callService(request, callTimeout, func(response *directorypb.ServiceResponse) {
-		directory.waitForSequence(response.Setting.GetSequence(), response.Error, func(failure *pb.Error) { done(response.IsRepeated, failure) })
+	directory.callService(&directorypb.ServiceRequest{ReadSetting: name}, callTimeout, func(response *directorypb.ServiceResponse) {
+		directory.waitForSequence(response.Setting.GetSequence(), response.Error, done)
 	})
 }
 
@@ -79,19 +73,19 @@ func (call *settingUpdate) runAttempt() {
 			call.finish(failure)
 		}
 	}
-	directory.readSetting(name, call.change, func(isRepeated bool, failure *pb.Error) {
-		if failure != nil || isRepeated {
-			call.finish(failure)
+	// An attempt uses the value in the response, and only a finished call waits for a report. That favors the calls that have lost a race.
+	read := &directorypb.ServiceRequest{ReadSetting: name, Change: call.change}
+	directory.callService(read, callTimeout, func(response *directorypb.ServiceResponse) {
+		if response.Error != nil || response.IsRepeated {
+			directory.waitForSequence(response.Sequence, response.Error, call.finish)
 			return
 		}
-		value, failure := call.update(directory.GetSetting(name))
+		value, failure := call.update(response.Setting.GetSetting().GetValue())
 		if failure != nil {
-			finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+			directory.waitForSequence(response.Sequence, nil, func(*pb.Error) { finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_UNAVAILABLE) })
 			return
 		}
-		request := &directorypb.SetSettingRequest{
-			Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: directory.GetSettingSequence(name),
-		}
+		request := &directorypb.SetSettingRequest{Setting: &directorypb.Setting{Name: name, Value: value}, ExpectedSequence: response.Setting.GetSequence()}
 		directory.changeRecords(&directorypb.ServiceRequest{SetSetting: request, Change: call.change}, func(failure *pb.Error) {
 			finishUnlessRetried(failure, pb.ErrorCode_ERROR_CODE_CONFLICT)
 		})

@@ -1,9 +1,11 @@
 package server_test
 
 import (
+	"context"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -135,4 +137,40 @@ func TestDelayedChangeNeverUndoesALaterOne(t *testing.T) {
 	listed, err := purges.ListHolds(t.Context(), &pb.ListHoldsRequest{})
 	require.NoError(t, err)
 	require.Len(t, listed.Holds, 1)
+}
+
+func TestDirectoryLeaderWithoutAQuorumConfirmsNoList(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3, Settings: []string{"--disable-balancing=true"}})
+	connection := dialNode(t, cluster.Nodes[0])
+	fleet, purges := pb.NewFleetClient(connection), pb.NewPurgesClient(connection)
+	require.Eventually(t, func() bool {
+		_, err := fleet.TransferLeader(t.Context(), &pb.TransferLeaderRequest{ShardId: 1, NodeId: uint32(cluster.Nodes[0].ID)})
+		nodes, _ := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
+		return err == nil && nodes != nil && !nodes.IsUnconfirmed
+	}, time.Minute, 10*time.Millisecond)
+	// The leader cannot tell whether the others have elected another, which may have changed the records.
+	for _, node := range cluster.Nodes[1:] {
+		require.NoError(t, node.Kill())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		_, err := purges.ListHolds(ctx, &pb.ListHoldsRequest{})
+		assert.Error(t, err)
+	})
+	calls.Go(func() {
+		_, err := purges.GetSettings(ctx, &pb.GetPurgeSettingsRequest{})
+		assert.Error(t, err)
+	})
+	calls.Go(func() {
+		nodes, err := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
+		assert.True(t, nodes.GetIsUnconfirmed(), "%v", err)
+	})
+	calls.Go(func() {
+		shards, err := fleet.ListShards(t.Context(), &pb.ListShardsRequest{})
+		assert.True(t, shards.GetIsUnconfirmed(), "%v", err)
+	})
+	calls.Wait()
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -130,37 +129,16 @@ func TestRevocationWaitsForAdministration(t *testing.T) {
 	})
 }
 
-func TestOneUserCannotStarveAnothersHolds(t *testing.T) {
-	const loopCount = 500
-	for _, operation := range []string{"release", "renew"} {
-		t.Run(operation, func(t *testing.T) {
-			runScenario(t, nil, func(scenario *scenario) {
-				gateway, isStopped := scenario.machines[0], false
-				service := gateway.node.Purges
-				var repeatCall func(*pb.Hold, *pb.Error)
-				repeatCall = func(*pb.Hold, *pb.Error) {
-					switch {
-					case isStopped:
-					case operation == "release":
-						service.ReleaseHold(&pb.ReleaseHoldRequest{Name: "absent"}, "neighbor", nil, repeatCall)
-					default:
-						request := &pb.CreateHoldRequest{Name: "export", Span: makeKeySpan(2, 3), DurationSeconds: 1}
-						service.CreateHold(request, purge.HoldOwner{Principal: "neighbor"}, repeatCall)
-					}
-				}
-				for range loopCount {
-					gateway.process.Post(func() { repeatCall(nil, nil) })
-				}
-				scenario.runFor(time.Second)
-				for index, target := range scenario.machines[:founderCount] {
-					require.Nil(scenario.t, scenario.tryCreateHold(target, fmt.Sprint("case", index), nil))
-					scenario.releaseNamedHold(target, fmt.Sprint("case", index))
-				}
-				isStopped = true
-				scenario.runFor(20 * time.Second)
-			})
-		})
-	}
+func TestReleaseOfAnUnknownHoldLeavesThePolicyAlone(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		require.Nil(scenario.t, scenario.tryCreateHold(gateway, "case", nil))
+		scenario.runFor(2 * time.Second)
+		sequence := gateway.node.Directory.GetSettingSequence("gc_policy")
+		scenario.releaseNamedHold(gateway, "absent")
+		scenario.runFor(2 * time.Second)
+		require.Equal(scenario.t, sequence, gateway.node.Directory.GetSettingSequence("gc_policy"))
+		scenario.releaseNamedHold(gateway, "case")
+	})
 }
 
 func TestDeposedDirectoryLeaderConfirmsNoRead(t *testing.T) {
