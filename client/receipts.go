@@ -48,6 +48,9 @@ func (client *Client) CheckPurge(ctx context.Context, batch *Batch) (*pb.CheckPu
 		return nil, convertError(batch.misuse, nil)
 	}
 	request := &pb.CheckPurgeRequest{Spans: batch.rangeDeletes, Cutoff: uint64(batch.cutoff), Purge: proto.CloneOf(batch.purge)}
+	if request.Purge.GetName() != "" {
+		request.Mutations, request.Precondition = batch.mutations, batch.precondition
+	}
 	if failure := pb.ValidateStrings(request); failure != nil {
 		return nil, convertError(failure, nil)
 	}

@@ -532,8 +532,11 @@ type CheckPurgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Zero only with purge.requires_claim, and always with purge.seal.
-	Cutoff        uint64        `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
-	Purge         *PurgeOptions `protobuf:"bytes,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	Cutoff uint64        `protobuf:"fixed64,2,opt,name=cutoff,proto3" json:"cutoff,omitempty"`
+	Purge  *PurgeOptions `protobuf:"bytes,3,opt,name=purge,proto3" json:"purge,omitempty"`
+	// The rest of a named write, which its name also identifies. They need the permissions of that write.
+	Mutations     []*Mutation   `protobuf:"bytes,20,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	Precondition  *Precondition `protobuf:"bytes,21,opt,name=precondition,proto3" json:"precondition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -585,6 +588,20 @@ func (x *CheckPurgeRequest) GetCutoff() uint64 {
 func (x *CheckPurgeRequest) GetPurge() *PurgeOptions {
 	if x != nil {
 		return x.Purge
+	}
+	return nil
+}
+
+func (x *CheckPurgeRequest) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *CheckPurgeRequest) GetPrecondition() *Precondition {
+	if x != nil {
+		return x.Precondition
 	}
 	return nil
 }
@@ -1730,11 +1747,13 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x12ListPurgesResponse\x12*\n" +
 	"\x06purges\x18\x01 \x03(\v2\x12.tidemark.v1.PurgeR\x06purges\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12'\n" +
-	"\x0fexpired_through\x18\x03 \x01(\x06R\x0eexpiredThrough\"\x85\x01\n" +
+	"\x0fexpired_through\x18\x03 \x01(\x06R\x0eexpiredThrough\"\xf9\x01\n" +
 	"\x11CheckPurgeRequest\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12/\n" +
-	"\x05purge\x18\x03 \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\"}\n" +
+	"\x05purge\x18\x03 \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x123\n" +
+	"\tmutations\x18\x14 \x03(\v2\x15.tidemark.v1.MutationR\tmutations\x12=\n" +
+	"\fprecondition\x18\x15 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\"}\n" +
 	"\x12CheckPurgeResponse\x12\x16\n" +
 	"\x06cutoff\x18\x01 \x01(\x06R\x06cutoff\x12(\n" +
 	"\x10earlier_purge_id\x18\x02 \x01(\tR\x0eearlierPurgeId\x12%\n" +
@@ -1885,8 +1904,10 @@ var file_api_tidemarkpb_purges_proto_goTypes = []any{
 	(*ChangePurgeSettingsRequest)(nil), // 25: tidemark.v1.ChangePurgeSettingsRequest
 	(*Span)(nil),                       // 26: tidemark.v1.Span
 	(*PurgeOptions)(nil),               // 27: tidemark.v1.PurgeOptions
-	(*Fence)(nil),                      // 28: tidemark.v1.Fence
-	(*RequestId)(nil),                  // 29: tidemark.v1.RequestId
+	(*Mutation)(nil),                   // 28: tidemark.v1.Mutation
+	(*Precondition)(nil),               // 29: tidemark.v1.Precondition
+	(*Fence)(nil),                      // 30: tidemark.v1.Fence
+	(*RequestId)(nil),                  // 31: tidemark.v1.RequestId
 }
 var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
 	26, // 0: tidemark.v1.Purge.spans:type_name -> tidemark.v1.Span
@@ -1897,54 +1918,56 @@ var file_api_tidemarkpb_purges_proto_depIdxs = []int32{
 	2,  // 5: tidemark.v1.ListPurgesResponse.purges:type_name -> tidemark.v1.Purge
 	26, // 6: tidemark.v1.CheckPurgeRequest.spans:type_name -> tidemark.v1.Span
 	27, // 7: tidemark.v1.CheckPurgeRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	26, // 8: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
-	26, // 9: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
-	28, // 10: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
-	9,  // 11: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	28, // 12: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
-	26, // 13: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
-	15, // 14: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
-	14, // 15: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
-	26, // 16: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
-	26, // 17: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
-	29, // 18: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
-	28, // 19: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
-	26, // 20: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
-	26, // 21: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
-	26, // 22: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
-	22, // 23: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
-	28, // 24: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
-	4,  // 25: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
-	5,  // 26: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
-	7,  // 27: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
-	24, // 28: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
-	25, // 29: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
-	10, // 30: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
-	11, // 31: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	13, // 32: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
-	14, // 33: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
-	18, // 34: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
-	20, // 35: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
-	18, // 36: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
-	17, // 37: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
-	2,  // 38: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
-	6,  // 39: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
-	8,  // 40: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
-	23, // 41: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
-	23, // 42: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
-	9,  // 43: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
-	12, // 44: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	9,  // 45: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
-	16, // 46: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
-	19, // 47: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
-	21, // 48: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
-	19, // 49: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
-	28, // 50: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
-	38, // [38:51] is the sub-list for method output_type
-	25, // [25:38] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	28, // 8: tidemark.v1.CheckPurgeRequest.mutations:type_name -> tidemark.v1.Mutation
+	29, // 9: tidemark.v1.CheckPurgeRequest.precondition:type_name -> tidemark.v1.Precondition
+	26, // 10: tidemark.v1.Hold.span:type_name -> tidemark.v1.Span
+	26, // 11: tidemark.v1.CreateHoldRequest.span:type_name -> tidemark.v1.Span
+	30, // 12: tidemark.v1.CreateHoldRequest.fence:type_name -> tidemark.v1.Fence
+	9,  // 13: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	30, // 14: tidemark.v1.ReleaseHoldRequest.fence:type_name -> tidemark.v1.Fence
+	26, // 15: tidemark.v1.ScanVersionsRequest.span:type_name -> tidemark.v1.Span
+	15, // 16: tidemark.v1.ScanVersionsResponse.versions:type_name -> tidemark.v1.Version
+	14, // 17: tidemark.v1.ScanVersionsResponse.next_request:type_name -> tidemark.v1.ScanVersionsRequest
+	26, // 18: tidemark.v1.GetFenceRequest.seal_spans:type_name -> tidemark.v1.Span
+	26, // 19: tidemark.v1.SealRequest.span:type_name -> tidemark.v1.Span
+	31, // 20: tidemark.v1.SealRequest.id:type_name -> tidemark.v1.RequestId
+	30, // 21: tidemark.v1.SealRequest.fence:type_name -> tidemark.v1.Fence
+	26, // 22: tidemark.v1.ListSealsRequest.span:type_name -> tidemark.v1.Span
+	26, // 23: tidemark.v1.ListSealsResponse.seals:type_name -> tidemark.v1.Span
+	26, // 24: tidemark.v1.ListSealsResponse.remaining_span:type_name -> tidemark.v1.Span
+	22, // 25: tidemark.v1.PurgeSettings.holds:type_name -> tidemark.v1.GCHold
+	30, // 26: tidemark.v1.ChangePurgeSettingsRequest.fence:type_name -> tidemark.v1.Fence
+	4,  // 27: tidemark.v1.Purges.GetPurge:input_type -> tidemark.v1.GetPurgeRequest
+	5,  // 28: tidemark.v1.Purges.ListPurges:input_type -> tidemark.v1.ListPurgesRequest
+	7,  // 29: tidemark.v1.Purges.CheckPurge:input_type -> tidemark.v1.CheckPurgeRequest
+	24, // 30: tidemark.v1.Purges.GetSettings:input_type -> tidemark.v1.GetPurgeSettingsRequest
+	25, // 31: tidemark.v1.Purges.ChangeSettings:input_type -> tidemark.v1.ChangePurgeSettingsRequest
+	10, // 32: tidemark.v1.Purges.CreateHold:input_type -> tidemark.v1.CreateHoldRequest
+	11, // 33: tidemark.v1.Purges.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	13, // 34: tidemark.v1.Purges.ReleaseHold:input_type -> tidemark.v1.ReleaseHoldRequest
+	14, // 35: tidemark.v1.Purges.ScanVersions:input_type -> tidemark.v1.ScanVersionsRequest
+	18, // 36: tidemark.v1.Purges.CreateSeal:input_type -> tidemark.v1.SealRequest
+	20, // 37: tidemark.v1.Purges.ListSeals:input_type -> tidemark.v1.ListSealsRequest
+	18, // 38: tidemark.v1.Purges.RemoveSeal:input_type -> tidemark.v1.SealRequest
+	17, // 39: tidemark.v1.Purges.GetFence:input_type -> tidemark.v1.GetFenceRequest
+	2,  // 40: tidemark.v1.Purges.GetPurge:output_type -> tidemark.v1.Purge
+	6,  // 41: tidemark.v1.Purges.ListPurges:output_type -> tidemark.v1.ListPurgesResponse
+	8,  // 42: tidemark.v1.Purges.CheckPurge:output_type -> tidemark.v1.CheckPurgeResponse
+	23, // 43: tidemark.v1.Purges.GetSettings:output_type -> tidemark.v1.PurgeSettings
+	23, // 44: tidemark.v1.Purges.ChangeSettings:output_type -> tidemark.v1.PurgeSettings
+	9,  // 45: tidemark.v1.Purges.CreateHold:output_type -> tidemark.v1.Hold
+	12, // 46: tidemark.v1.Purges.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	9,  // 47: tidemark.v1.Purges.ReleaseHold:output_type -> tidemark.v1.Hold
+	16, // 48: tidemark.v1.Purges.ScanVersions:output_type -> tidemark.v1.ScanVersionsResponse
+	19, // 49: tidemark.v1.Purges.CreateSeal:output_type -> tidemark.v1.SealResponse
+	21, // 50: tidemark.v1.Purges.ListSeals:output_type -> tidemark.v1.ListSealsResponse
+	19, // 51: tidemark.v1.Purges.RemoveSeal:output_type -> tidemark.v1.SealResponse
+	30, // 52: tidemark.v1.Purges.GetFence:output_type -> tidemark.v1.Fence
+	40, // [40:53] is the sub-list for method output_type
+	27, // [27:40] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_purges_proto_init() }

@@ -144,7 +144,9 @@ func (server *Server) listRecentPurges(ctx context.Context, limit int) ([]*pb.Pu
 }
 
 func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPurgeRequest) (*pb.CheckPurgeResponse, error) {
-	write := &pb.WriteRequest{RangeDeletes: request.Spans, Cutoff: request.Cutoff, Purge: request.Purge}
+	write := &pb.WriteRequest{
+		RangeDeletes: request.Spans, Cutoff: request.Cutoff, Purge: request.Purge, Mutations: request.Mutations, Precondition: request.Precondition,
+	}
 	if failure := write.Validate(); failure != nil {
 		return nil, failure
 	}
@@ -153,6 +155,12 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 	}
 	if failure := service.authorizeSpans(ctx, request.Spans...); failure != nil {
 		return nil, failure
+	}
+	// The answer tells whether an earlier run had these keys and values.
+	if authorizer := service.server.authorizer; authorizer != nil && (len(write.Mutations) > 0 || write.Precondition != nil) {
+		if failure := authorizer.AuthorizeRequest(getCaller(ctx), &pb.Request{Write: write}); failure != nil {
+			return nil, failure
+		}
 	}
 	return callOnLoop(ctx, service.server, func(done func(*pb.CheckPurgeResponse, *pb.Error)) {
 		service.server.node.Purges.CheckPurge(write, done)

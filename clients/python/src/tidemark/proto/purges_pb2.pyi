@@ -102,14 +102,18 @@ class ListPurgesResponse(_message.Message):
     def __init__(self, purges: _Optional[_Iterable[_Union[Purge, _Mapping]]] = ..., next_page_token: _Optional[str] = ..., expired_through: _Optional[int] = ...) -> None: ...
 
 class CheckPurgeRequest(_message.Message):
-    __slots__ = ("spans", "cutoff", "purge")
+    __slots__ = ("spans", "cutoff", "purge", "mutations", "precondition")
     SPANS_FIELD_NUMBER: _ClassVar[int]
     CUTOFF_FIELD_NUMBER: _ClassVar[int]
     PURGE_FIELD_NUMBER: _ClassVar[int]
+    MUTATIONS_FIELD_NUMBER: _ClassVar[int]
+    PRECONDITION_FIELD_NUMBER: _ClassVar[int]
     spans: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Span]
     cutoff: int
     purge: _kv_pb2.PurgeOptions
-    def __init__(self, spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., purge: _Optional[_Union[_kv_pb2.PurgeOptions, _Mapping]] = ...) -> None: ...
+    mutations: _containers.RepeatedCompositeFieldContainer[_kv_pb2.Mutation]
+    precondition: _kv_pb2.Precondition
+    def __init__(self, spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., purge: _Optional[_Union[_kv_pb2.PurgeOptions, _Mapping]] = ..., mutations: _Optional[_Iterable[_Union[_kv_pb2.Mutation, _Mapping]]] = ..., precondition: _Optional[_Union[_kv_pb2.Precondition, _Mapping]] = ...) -> None: ...
 
 class CheckPurgeResponse(_message.Message):
     __slots__ = ("cutoff", "earlier_purge_id", "is_interrupted")
