@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
@@ -42,4 +47,53 @@ func TestCommandsFenceTheirChanges(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedToken, hold.Timestamp)
 	}
+}
+
+func TestQueuedHoldsFollowChangesOfRoles(t *testing.T) {
+	t.Parallel()
+	cluster := startSecureCluster(t)
+	cluster.requireExit(exitSuccess, "role", "grant", "legal", "hold", "--prefix", "chat/")
+	cluster.requireExit(exitSuccess, "role", "assign", "legal", "app")
+	cluster.requireExit(exitSuccess, "role", "wait")
+	channel, err := grpc.NewClient(cluster.Nodes[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(cluster.loadConfig("app"))))
+	require.NoError(t, err)
+	defer channel.Close()
+	// The node runs a user's calls one at a time, so most are still queued when changeRoles runs.
+	createHolds := func(prefix string, changeRoles func()) (results []codes.Code) {
+		const callCount = 30
+		errs := make(chan error, callCount)
+		for index := range callCount {
+			go func() {
+				request := &pb.CreateHoldRequest{Name: fmt.Sprint(prefix, index), Span: &pb.Span{Start: []byte("chat/a"), End: []byte("chat/b")}}
+				_, err := pb.NewPurgesClient(channel).CreateHold(t.Context(), request)
+				errs <- err
+			}()
+		}
+		changeRoles()
+		for range callCount {
+			results = append(results, status.Code(<-errs))
+		}
+		return results
+	}
+	countHolds := func() int {
+		return len(runJSON[map[string][]any](cluster.commandRunner, "hold", "list")["holds"])
+	}
+	waitForHold := func(earlierCount int) {
+		for deadline := time.Now().Add(time.Minute); countHolds() == earlierCount; {
+			require.True(t, time.Now().Before(deadline), "no hold was created")
+		}
+	}
+	results := createHolds("kept", func() {
+		waitForHold(0)
+		cluster.requireExit(exitSuccess, "role", "assign", "monitor", "scraper")
+	})
+	require.NotContains(t, results, codes.PermissionDenied)
+
+	expectedCount := countHolds()
+	createHolds("revoked", func() {
+		waitForHold(expectedCount)
+		cluster.requireExit(exitSuccess, "role", "unassign", "legal", "app")
+		expectedCount = countHolds()
+	})
+	require.Equal(t, expectedCount, countHolds())
 }
