@@ -18,7 +18,7 @@ type encoder struct {
 
 // encodeMessage returns parts that are valid until the next call.
 func (encoder *encoder) encodeMessage(message *Message) [][]byte {
-	flags, raftMessage := message.flags&^(flagIncarnations|flagEpoch), &message.Raft
+	flags, raftMessage := message.flags&^(flagIncarnations|flagEpoch|flagRejoin), &message.Raft
 	if raftMessage.IsRejected {
 		flags |= flagReject
 	}
@@ -35,6 +35,9 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	if message.Epoch != 0 {
 		flags |= flagEpoch
 	}
+	if message.receiverRejoin.Timestamp != 0 {
+		flags |= flagRejoin
+	}
 	header := append(encoder.header[:0], byte(message.Kind))
 	header = binary.LittleEndian.AppendUint64(header, uint64(message.Floor))
 	header = appendNumbers(header, uint64(flags), uint64(message.Shard), uint64(message.From.GetSequence()), uint64(message.From.GetNode()),
@@ -44,6 +47,9 @@ func (encoder *encoder) encodeMessage(message *Message) [][]byte {
 	}
 	if flags&flagEpoch != 0 {
 		header = appendNumbers(header, uint64(message.Epoch))
+	}
+	if flags&flagRejoin != 0 {
+		header = appendNumbers(header, uint64(message.receiverRejoin.Timestamp), uint64(message.receiverRejoin.Incarnation))
 	}
 	clear(encoder.parts)
 	parts := append(encoder.parts[:0], nil)
@@ -139,6 +145,9 @@ func (decoder *decoder) decodeMessage(payload []byte) (*Message, error) {
 	}
 	if message.hasFlag(flagEpoch) {
 		message.Epoch = identity.Epoch(decoder.readNumber())
+	}
+	if message.hasFlag(flagRejoin) {
+		message.receiverRejoin = rejoin.Rejoin{Timestamp: hlc.Timestamp(decoder.readNumber()), Incarnation: rejoin.Incarnation(decoder.readNumber())}
 	}
 	if message.Kind == KindRaft {
 		message.Raft.Incarnations = raft.Incarnations{Candidate: incarnations[0], Voter: incarnations[1]}

@@ -202,7 +202,9 @@ func (replica *Replica) repeatConfirmation() {
 
 func (replica *Replica) sendShardRequest(follower *follower) {
 	request := readindex.Reply{Round: replica.host.confirmer.GetRound()}
-	replica.sendMessage(follower.ID, makeConfirmation(KindConfirm, replica.leadership.term, request))
+	message := makeConfirmation(KindConfirm, replica.leadership.term, request)
+	message.receiverRejoin = replica.findLoggedRejoin(follower.ID)
+	replica.sendMessage(follower.ID, message)
 }
 
 func (confirmer *confirmer) sendNodeMessage(to identity.NodeID, kind MessageKind, content readindex.Reply) {
@@ -243,15 +245,22 @@ func (host *Host) HandleNodeMessage(message *Message) bool {
 }
 
 func (replica *Replica) handleConfirm(message *Message) {
+	if message.Term >= replica.raft.GetTerm() {
+		replica.rejoin.checkRejoin(message.receiverRejoin, replica.appliedRejoinTimestamp)
+	}
 	round := message.getConfirmation().Round
 	reply, isConfirmed := replica.host.confirmer.AnswerShardRequest(&replica.grant, replica.getGrantState(), message.Term, round)
 	if isConfirmed {
-		replica.sendMessage(message.From, makeConfirmation(KindConfirmReply, message.Term, reply))
+		response := makeConfirmation(KindConfirmReply, message.Term, reply)
+		response.receiverRejoin = message.receiverRejoin
+		replica.sendMessage(message.From, response)
 	}
 }
 
 func (replica *Replica) handleConfirmReply(message *Message) {
-	if follower, confirmer := replica.leadership.findFollower(message.From), replica.host.confirmer; follower != nil {
+	// A reply to a request from before the follower's latest Rejoin may be of the copy that it supersedes.
+	follower, confirmer := replica.leadership.findFollower(message.From), replica.host.confirmer
+	if follower != nil && message.receiverRejoin == replica.findLoggedRejoin(message.From) {
 		confirmer.RecordShardReply(follower.peer, &follower.confirmation, replica.leadership.term, message.Term, message.getConfirmation())
 		confirmer.deferAdvance()
 	}

@@ -98,11 +98,13 @@ func (replica *Replica) HandleMessage(message *Message) {
 }
 
 func (replica *Replica) handleRaftMessage(message *Message) {
-	switch messageType := message.Raft.Type; {
-	case messageType == raft.Vote:
+	switch replica.rejoin.checkRaftMessage(message); {
+	case replica.isClosed:
+		return
+	case message.Raft.Type == raft.Vote:
 		replica.rejoin.handleVoteRequest(message)
 		return
-	case messageType == raft.VoteResponse && !message.Raft.IsRejected:
+	case message.Raft.Type == raft.VoteResponse && !message.Raft.IsRejected:
 		replica.rejoin.handleVote(message)
 		return
 	case !replica.rejoin.acceptsRaftMessage(message):

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -59,6 +60,9 @@ type VoterStatus struct {
 	IsVoter bool
 	// RejoinChecksum changes when the replica logs a rejoin of any replica.
 	RejoinChecksum uint64
+	// Own has the replica's incarnation and the timestamp of its last applied Rejoin. Rejoins are those of its log.
+	Own     rejoin.Rejoin
+	Rejoins shard.Rejoins
 }
 
 // GetVoterStatus returns false if the replica may have forgotten entries that it acknowledged.
@@ -76,6 +80,8 @@ func (replica *Replica) GetVoterStatus() (VoterStatus, bool) {
 	}
 	status.LastIndex, status.LastTerm = replica.raft.GetLastIndex(), replica.raft.GetLastTerm()
 	status.RejoinChecksum = replica.fence.computeRejoinChecksum(replica.state)
+	status.Own = rejoin.Rejoin{Timestamp: replica.rejoin.getRejoinRecord().RejoinTimestamp, Incarnation: replica.rejoin.GetIncarnation()}
+	status.Rejoins = replica.loggedRejoins
 	if status.CoversChildren {
 		status.MinGeneration = max(status.MinGeneration-1, generation)
 	}

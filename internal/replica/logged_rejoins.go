@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/raft"
+	"github.com/wilvane/tidemark/internal/replica/readindex"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -44,6 +46,11 @@ func (replica *Replica) recordRejoins(entry raft.Entry, header shard.EntryHeader
 	for _, logged := range replica.recentRejoins {
 		replica.loggedRejoins = replica.loggedRejoins.Add(logged.command, logged.timestamp)
 		replica.fence.rejoinIndex, replica.fence.rejoinTerm = logged.index, logged.term
+	}
+	for _, logged := range added {
+		if follower := replica.leadership.findFollower(identity.ReplicaID(logged.command.ReplicaId)); follower != nil {
+			follower.confirmation = readindex.Follower{} // Its grant may be of the copy that the Rejoin supersedes.
+		}
 	}
 	replica.updateEpochs()
 	return nil

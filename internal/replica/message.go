@@ -25,11 +25,12 @@ const (
 	// KindNotLeader says that the sender does not lead in Term.
 	KindNotLeader
 	// KindProbe is a rejoin.Probe. Index is that of the sender's admission, and Timestamp that of its last Rejoin.
+	// Round is KnownRejoin.
 	KindProbe
 	// KindProbeReply is a rejoin.ProbeReply, with the sender's Term, and the Index and LogTerm of its
 	// last entry. Timestamp is that of its last Rejoin, and Payload a shardpb.Membership.
 	KindProbeReply
-	// KindAdmission is a rejoin.Admission with Term and Index. The leader believes the receiver to
+	// KindAdmission is a rejoin.Admission with Term, Index and Timestamp. The leader believes the receiver to
 	// hold the entry at MatchIndex with LogTerm.
 	KindAdmission
 	// KindTermRequest asks the leader of Term to hand over, which resets its match indexes.
@@ -78,6 +79,7 @@ const (
 	flagLagging                                // The sender applies entries at least LagThreshold after their commit.
 	flagEpoch                                  // The header has an epoch.
 	flagEpochApplied                           // The sender has applied the first entry of that epoch.
+	flagRejoin                                 // The header has receiverRejoin.
 )
 
 // Message goes from one replica of a shard to another.
@@ -88,6 +90,9 @@ type Message struct {
 	From, To identity.ReplicaID
 	// The incarnations are set on the messages of package rejoin.
 	senderIncarnation, receiverIncarnation rejoin.Incarnation
+	// receiverRejoin is the receiver's latest Rejoin in the log of the sender of a vote request, a heartbeat or a KindConfirm.
+	// A KindConfirmReply repeats it.
+	receiverRejoin rejoin.Rejoin
 	// rank is the receiver's in the order of succession. A leader sets it on KindRaft.
 	rank int
 	// Floor is that of the sender's node.

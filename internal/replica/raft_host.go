@@ -59,6 +59,9 @@ func (host raftHost) Send(raftMessage raft.Message) {
 			message.flags = flagLazy
 		}
 	}
+	if raftMessage.Type == raft.Vote || raftMessage.Type == raft.Heartbeat {
+		message.receiverRejoin = replica.findLoggedRejoin(raftMessage.To)
+	}
 	if follower := replica.leadership.findFollower(raftMessage.To); follower != nil {
 		message.rank = follower.rank
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
@@ -43,16 +42,15 @@ func (replica *Replica) OpenRejoin(isCoveredByLoss bool) rejoin.Machine {
 	return rejoin.Open(replica.id, replica.host.drawIncarnation(), replica.rejoin.getStoredRejoinRecord(), isCoveredByLoss)
 }
 
-// OpenChildRejoin returns the incarnation of a split's child. This replica's state includes the split.
+// OpenChildRejoin returns the incarnation of a split's child. This replica's state includes the split, and parent is from GetRejoin.
 func (replica *Replica) OpenChildRejoin(parent rejoin.Machine, isCoveredByLoss bool) rejoin.Machine {
-	view := &rejoin.View{
-		Generation: replica.state.Descriptor.Generation, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
-	}
-	return parent.OpenChild(view, replica.host.drawIncarnation(), isCoveredByLoss)
+	return parent.OpenChild(&rejoin.View{Generation: replica.state.Descriptor.Generation}, replica.host.drawIncarnation(), isCoveredByLoss)
 }
 
 // GetRejoin returns the incarnation, for the replica that continues this one's log after a snapshot.
-func (replica *Replica) GetRejoin() rejoin.Machine { return replica.rejoin.Machine }
+func (replica *Replica) GetRejoin() rejoin.Machine {
+	return replica.rejoin.Detach(replica.appliedRejoinTimestamp)
+}
 
 // IsIntact reports whether the replica is known to have lost nothing on this machine. It is valid before Start.
 func (replica *Replica) IsIntact() bool { return replica.rejoin.getStoredRejoinRecord().IsIntact }
@@ -76,6 +74,8 @@ func (driver *rejoinDriver) storeHardState() {
 func (driver *rejoinDriver) startRejoin(machine rejoin.Machine) {
 	now := driver.replica.host.Loop.GetMonotonicTime()
 	*driver = rejoinDriver{replica: driver.replica, Machine: machine, waitStartTime: now}
+	// A snapshot can hold a Rejoin that the incarnation has not seen.
+	driver.checkRejoin(rejoin.FindRejoin(driver.replica.state.Rejoins, driver.replica.id), 0)
 	if driver.getStoredRejoinRecord() != driver.getRejoinRecord() {
 		driver.storeHardState()
 	}
@@ -252,14 +252,13 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 	replica.reads.requestTimestamp(replica.highestLogTimestamp + 1)
 	if action.Supersedes {
 		previousSize := proposer.batch.GetSize()
-		proposer.batch.AddCommand(makeRejoin(&shardpb.Rejoin{ReplicaId: uint64(action.Peer)}))
+		proposer.batch.AddCommand(makeRejoin(&shardpb.Rejoin{ReplicaId: uint64(action.Peer), Incarnation: uint64(action.Incarnation)}))
 		replica.leadership.isUrgent = true
 		proposer.addProposal(proposal{done: func(shard.Result) {}}, previousSize)
 	}
 	replica.markChanged()
 }
 
-// proposeRejoinOfAll takes no timestamp from the clock, which may not have been compared with its peers' yet.
 func (proposer *proposer) proposeRejoinOfAll(action rejoin.ProposeRejoinOfAll) {
 	replica := proposer.replica
 	var builder shard.EntryBuilder
@@ -269,7 +268,7 @@ func (proposer *proposer) proposeRejoinOfAll(action rejoin.ProposeRejoinOfAll) {
 		command.PreviousTerm = replica.group.GetTerm(replica.raft.GetLastIndex() - 1)
 	}
 	builder.AddCommand(makeRejoin(command))
-	replica.highestLogTimestamp = max(replica.highestLogTimestamp+1, hlc.MinValidTimestamp)
+	replica.highestLogTimestamp = action.Timestamp
 	proposer.proposeEntry(builder.Finish(replica.highestLogTimestamp))
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -29,6 +30,7 @@ func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoi
 	case rejoin.Probe:
 		driver.sendToPeersAndLeader(Message{
 			Kind: KindProbe, senderIncarnation: event.Incarnation, Index: event.AdmissionIndex, Timestamp: event.Record.RejoinTimestamp,
+			Round: uint64(event.KnownRejoin),
 		})
 	case rejoin.ProbeReply:
 		status := event.Status
@@ -46,7 +48,7 @@ func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoi
 		matchTerm := replica.group.GetTerm(follower.MatchIndex)
 		replica.sendMessage(to, &Message{
 			Kind: KindAdmission, receiverIncarnation: event.Receiver, Term: event.Term, Index: event.Index,
-			MatchIndex: follower.MatchIndex, LogTerm: matchTerm,
+			MatchIndex: follower.MatchIndex, LogTerm: matchTerm, Timestamp: event.Timestamp,
 		})
 		replica.leadership.sendHeartbeat(to)
 	case rejoin.Nomination:
@@ -66,7 +68,7 @@ func (driver *rejoinDriver) handleProbe(message *Message) {
 	}
 	driver.stepRejoin(rejoin.Probe{
 		From: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
-		AdmissionIndex: message.Index, IsLeader: message.hasFlag(flagLeader),
+		AdmissionIndex: message.Index, IsLeader: message.hasFlag(flagLeader), KnownRejoin: hlc.Timestamp(message.Round),
 	})
 }
 
@@ -87,7 +89,7 @@ func (driver *rejoinDriver) handleProbeReply(message *Message) {
 func (driver *rejoinDriver) handleAdmission(message *Message) {
 	actualTerm := driver.replica.group.GetTerm(message.MatchIndex)
 	driver.stepRejoin(rejoin.Admission{
-		From: message.From, Receiver: message.receiverIncarnation, Term: message.Term, Index: message.Index,
+		From: message.From, Receiver: message.receiverIncarnation, Term: message.Term, Index: message.Index, Timestamp: message.Timestamp,
 		HasLostEntries: message.LogTerm != 0 && message.MatchIndex > driver.replica.raft.GetCommitIndex() && actualTerm != message.LogTerm,
 	})
 }

@@ -21,13 +21,23 @@ func (rejoins Rejoins) GetTimestamp(id identity.ReplicaID) (timestamp hlc.Timest
 	return timestamp
 }
 
+// GetIncarnation returns the incarnation that asked for the latest rejoin of the replica id, or zero.
+func (rejoins Rejoins) GetIncarnation(id identity.ReplicaID) uint64 {
+	for _, record := range rejoins {
+		if record.ReplicaId == uint64(id) && hlc.Timestamp(record.Timestamp) == rejoins.GetTimestamp(id) {
+			return record.Incarnation
+		}
+	}
+	return 0
+}
+
 // Add returns the records after a rejoin at timestamp.
 func (rejoins Rejoins) Add(rejoin *shardpb.Rejoin, timestamp hlc.Timestamp) Rejoins {
 	if rejoins.GetTimestamp(identity.ReplicaID(rejoin.ReplicaId)) >= timestamp {
 		return rejoins
 	}
 	others := slices.DeleteFunc(slices.Clone(rejoins), func(record *shardpb.RejoinRecord) bool { return record.ReplicaId == rejoin.ReplicaId })
-	return append(others, &shardpb.RejoinRecord{ReplicaId: rejoin.ReplicaId, Timestamp: uint64(timestamp)})
+	return append(others, &shardpb.RejoinRecord{ReplicaId: rejoin.ReplicaId, Timestamp: uint64(timestamp), Incarnation: rejoin.Incarnation})
 }
 
 // removeFormerReplicas drops the records of the replicas that have left the descriptor.

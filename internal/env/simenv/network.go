@@ -177,6 +177,14 @@ func (process *Process) NewTransport(node identity.NodeID, address string, clock
 	return process.transport
 }
 
+// Reattach makes the process receive its node's messages again, in place of a later process of that node.
+// Its peers adopt it as the latest boot, as they do over TCP.
+func (network *Transport) Reattach() {
+	transports := network.process.world.transports
+	replaced := transports[network.node].process
+	transports[network.node], network.process.index = network, replaced.index+1
+}
+
 // Register implements transport.Transport.
 func (network *Transport) Register(channel transport.Channel, handler transport.Handler) {
 	network.handlers[channel] = handler

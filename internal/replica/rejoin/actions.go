@@ -1,6 +1,9 @@
 package rejoin
 
-import "github.com/wilvane/tidemark/internal/identity"
+import (
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
+)
 
 // Action is an output of Step.
 type Action interface{ isAction() }
@@ -12,15 +15,20 @@ type Send struct {
 }
 
 // ProposeRejoin makes the leader log an entry above View.HighestTimestamp. If Supersedes is set, the first
-// such entry holds a Rejoin of Peer.
+// such entry holds a Rejoin of Peer for Incarnation.
 type ProposeRejoin struct {
-	Peer       identity.ReplicaID
-	Supersedes bool
+	Peer        identity.ReplicaID
+	Supersedes  bool
+	Incarnation Incarnation
 }
 
-// ProposeRejoinOfAll makes the leader log a Rejoin of all replicas directly after View.LastEntry. It begins
-// Epoch, unless that is zero.
-type ProposeRejoinOfAll struct{ Epoch identity.Epoch }
+// ProposeRejoinOfAll makes the leader log a Rejoin of all replicas directly after View.LastEntry.
+type ProposeRejoinOfAll struct {
+	// Epoch is the one that the Rejoin begins, or zero.
+	Epoch identity.Epoch
+	// Timestamp is not from the clock, which may not have been compared with its peers' yet.
+	Timestamp hlc.Timestamp
+}
 
 // StartCampaign makes Raft a candidate in Term, without a PreVote.
 type StartCampaign struct{ Term uint64 }

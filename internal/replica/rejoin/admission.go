@@ -12,6 +12,7 @@ type admission struct {
 	term, index uint64
 	// hasLostEntries excludes term itself, whose leader counts entries that this replica no longer holds.
 	hasLostEntries bool
+	timestamp      hlc.Timestamp
 }
 
 // applicant is a leader's record of a follower's incarnation that has asked for an Admission.
@@ -56,10 +57,14 @@ func (machine *Machine) addApplicant(view *View, probe Probe) (actions []Action)
 		index, applicants = len(applicants), append(applicants, applicant{})
 	}
 	if applicants[index].incarnation != probe.Incarnation {
-		applicants[index] = applicant{id: probe.From, incarnation: probe.Incarnation, timestamp: view.HighestTimestamp + 1}
 		// An intact disk is not superseded: if the entry cannot commit, the shard depends on its witness.
-		supersedes := !probe.Record.IsIntact || probe.Record.RejoinTimestamp < view.LoggedRejoins.GetTimestamp(probe.From)
-		actions = append(actions, ProposeRejoin{probe.From, supersedes})
+		logged := FindRejoin(view.LoggedRejoins, probe.From)
+		supersedes := (!probe.Record.IsIntact || probe.Record.RejoinTimestamp < logged.Timestamp) && logged.Incarnation != probe.Incarnation
+		if supersedes && probe.KnownRejoin != logged.Timestamp {
+			return nil // A delayed probe must not supersede a later incarnation.
+		}
+		applicants[index] = applicant{id: probe.From, incarnation: probe.Incarnation, timestamp: view.HighestTimestamp + 1}
+		actions = append(actions, ProposeRejoin{probe.From, supersedes, probe.Incarnation})
 	}
 	applicants[index].isWaiting, machine.applicants = true, applicants
 	return append(actions, machine.admitApplicants(view)...)
@@ -75,7 +80,7 @@ func (machine *Machine) admitApplicants(view *View) (actions []Action) {
 		}
 		if peer.isWaiting && peer.index != 0 && (peer.hasVoted || view.CommitIndex >= peer.index) {
 			peer.isWaiting = false
-			message := Admission{From: machine.id, Receiver: peer.incarnation, Term: view.Term, Index: peer.index}
+			message := Admission{From: machine.id, Receiver: peer.incarnation, Term: view.Term, Index: peer.index, Timestamp: peer.timestamp}
 			actions = append(actions, Send{peer.id, message})
 		}
 	}
@@ -87,7 +92,7 @@ func (machine *Machine) handleAdmission(view *View, message Admission) (actions 
 	if machine.isCurrent || message.Receiver != machine.incarnation || isOutdated {
 		return nil
 	}
-	machine.admission = admission{message.Term, message.Index, message.HasLostEntries}
+	machine.admission = admission{message.Term, message.Index, message.HasLostEntries, message.Timestamp}
 	if message.HasLostEntries {
 		machine.record.IsIntact = false
 		actions = []Action{RecordLoss{}, RequestNewTerm{message.Term}}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -37,8 +38,7 @@ func (machine *Machine) MakeVoteRequest(voter identity.ReplicaID, term uint64, l
 // joinRecoveryElection makes the replica Unproven until it applies the winner's Rejoin. That keeps it from
 // completing an older election that holds a lost vote. The new incarnation ends every other request and permit.
 func (machine *Machine) joinRecoveryElection(view *View, incarnation Incarnation) {
-	record := Record{RejoinTimestamp: machine.GetRecord(view.AppliedRejoinTimestamp).RejoinTimestamp}
-	*machine = Machine{id: machine.id, incarnation: incarnation, record: record}
+	machine.Restart(incarnation, view.AppliedRejoinTimestamp)
 }
 
 func (machine *Machine) handleNomination(view *View, nomination Nomination) []Action {
@@ -100,15 +100,15 @@ func (machine *Machine) handleLeadershipStart(view *View) []Action {
 	if machine.campaign.term != view.Term {
 		return nil
 	}
-	index := view.LastEntry.Index + 1
+	index, timestamp := view.LastEntry.Index+1, max(view.HighestTimestamp+1, hlc.MinValidTimestamp)
 	for _, vote := range machine.campaign.votes {
 		machine.applicants = append(machine.applicants,
-			applicant{id: vote.From, incarnation: vote.Voter, index: index, hasVoted: true, isWaiting: true})
+			applicant{id: vote.From, incarnation: vote.Voter, timestamp: timestamp, index: index, hasVoted: true, isWaiting: true})
 	}
-	var proposal ProposeRejoinOfAll
+	proposal := ProposeRejoinOfAll{Timestamp: timestamp}
 	if machine.campaign.mayGiveUpEntries() {
 		proposal.Epoch = identity.GetEpoch(view.Term)
 	}
-	machine.campaign, machine.admission = campaign{}, admission{term: view.Term, index: index}
+	machine.campaign, machine.admission = campaign{}, admission{term: view.Term, index: index, timestamp: timestamp}
 	return append([]Action{proposal}, machine.admitApplicants(view)...)
 }

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -24,6 +25,8 @@ type Probe struct {
 	// AdmissionIndex is the index of the sender's admission, or zero.
 	AdmissionIndex uint64
 	IsLeader       bool
+	// KnownRejoin is the timestamp that the sender expects its latest Rejoin in the leader's log to have.
+	KnownRejoin hlc.Timestamp
 }
 
 // Status describes a replica to its peers.
@@ -51,6 +54,8 @@ type Admission struct {
 	Term, Index uint64
 	// HasLostEntries is set by the receiver's host if its log lacks an entry that the leader counts as acknowledged.
 	HasLostEntries bool
+	// Timestamp is at or above those of the receiver's Rejoins that the admission accounts for.
+	Timestamp hlc.Timestamp
 }
 
 // LogAdvanced reports new entries, commits or applies. The host may omit it while the replica is Current

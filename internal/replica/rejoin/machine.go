@@ -8,6 +8,8 @@
 //   - Recovery election (election.go): all voters elect a leader, and it applies that leader's Rejoin.
 //   - Witness (witness.go): it is intact within a quorum of intact replicas.
 //
+// It stops being Current when it sees that another copy of its disk has rejoined (copies.go).
+//
 // The package is a pure state machine, without I/O, clocks, randomness or a Raft implementation.
 // docs/architecture.md has the state diagram, and journal/rejoin.md the reasons for each rule.
 package rejoin
@@ -55,6 +57,8 @@ type Record struct {
 type Rejoins interface {
 	// GetTimestamp returns the timestamp of the latest Rejoin of the replica id, or zero.
 	GetTimestamp(id identity.ReplicaID) hlc.Timestamp
+	// GetIncarnation returns the incarnation that asked for that Rejoin, or zero.
+	GetIncarnation(id identity.ReplicaID) uint64
 }
 
 // Position identifies a log entry.
@@ -103,6 +107,10 @@ type Machine struct {
 	statuses  []Status
 	permit    []Participant
 	campaign  campaign
+	// leaderRejoin is this replica's latest Rejoin as of the last reply of a leader.
+	leaderRejoin hlc.Timestamp
+	// hasLeaderReply is false before the first such reply.
+	hasLeaderReply bool
 
 	// applicants is empty unless the replica leads.
 	applicants []applicant

@@ -25,6 +25,7 @@ const (
 	rejoinsSupersedeDisks
 	lossesCoverChildren
 	witnessExcludesEarlierSplits
+	rejoinsSupersedeProcesses
 )
 
 func (model *model) lacksRule(removed rule) bool { return model.removedRules&removed != 0 }
@@ -92,12 +93,13 @@ func (host host) stepMachine(event Event) (unsent Send) {
 		case ProposeRejoin:
 			var key entryKey
 			if action.Supersedes {
-				key.supersedes = 1 << getIndex(action.Peer)
+				key.supersedes, key.rejoiner = 1<<getIndex(action.Peer), action.Incarnation
 			}
 			host.appendEntry(key)
 			host.stepMachine(LogAdvanced{})
 		case ProposeRejoinOfAll:
 			host.appendEntry(entryKey{supersedes: 1<<maxReplicaCount - 1})
+			host.machine.admission.timestamp = host.last.getOwnTimestamp()
 		case StartCampaign:
 			host.startCampaign(action.Term)
 		case AnswerVoteRequest:
@@ -115,7 +117,13 @@ func (host host) stepMachine(event Event) (unsent Send) {
 }
 
 func (host host) sendAdmission(action Send) {
-	sent := message{to: getIndex(action.To), event: action.Message, match: host.last}
+	// The model's timestamps leap at each term, so the one after the highest is that of the next entry.
+	admission, first := action.Message.(Admission), host.last
+	for first.parent != nil && first.parent.getOwnTimestamp() >= admission.Timestamp {
+		first = first.parent
+	}
+	admission.Timestamp = first.getOwnTimestamp()
+	sent := message{to: getIndex(action.To), event: admission, match: host.last}
 	for sent.match != nil && sent.match.index > uint64(host.getLeadership().matchIndexes[sent.to]) {
 		sent.match = sent.match.parent
 	}
@@ -134,6 +142,9 @@ func (host host) receiveMessage(received *message) {
 			host.stepMachine(Nomination{HighestTerm: received.term, Participants: participants, NextIncarnation: next})
 		}
 	case VoteRequest:
+		if event.Term >= host.term && comparePositions(event.LastEntry, host.last.getPosition()) >= 0 && host.checkRejoin(received.rejoin) {
+			return
+		}
 		if event.NextIncarnation = next; event.Voter != 0 && model.lacksRule(requestsNameVoters) {
 			event.Voter = present
 		}
@@ -164,6 +175,23 @@ func (received *message) listParticipants() []Participant {
 	return slices.DeleteFunc(slices.Clone(received.participants[:]), func(participant Participant) bool { return participant.ID == 0 })
 }
 
+func (host host) isSupersededBy(seen Rejoin) bool {
+	return !host.model.lacksRule(rejoinsSupersedeProcesses|rejoinsSupersedeDisks) &&
+		host.machine.IsSupersededBy(seen, host.applied.GetTimestamp(host.machine.id))
+}
+
+// checkRejoin reports whether seen has ended the incarnation.
+func (host host) checkRejoin(seen Rejoin) bool {
+	if !host.isSupersededBy(seen) {
+		return false
+	}
+	host.becomeFollower()
+	host.incarnationCount++
+	host.machine.Restart(host.state.getIncarnation(host.index, 0), host.applied.GetTimestamp(host.machine.id))
+	host.record = host.machine.record
+	return true
+}
+
 func (host host) becomeFollower() {
 	if host.isLeader {
 		ended := host.getLeadership()
@@ -187,7 +215,8 @@ func (host host) startCampaign(term uint64) {
 	for _, member := range host.applied.descriptor.Replicas {
 		request, isValid := host.machine.MakeVoteRequest(member.GetReplicaID(), term, host.last.getPosition())
 		if isValid && member.IsVoter() && member.GetReplicaID() != host.machine.id {
-			host.model.sendMessage(host.state, message{to: getIndex(member.GetReplicaID()), event: request})
+			host.model.sendMessage(host.state, message{to: getIndex(member.GetReplicaID()), event: request,
+				rejoin: FindRejoin(host.last, member.GetReplicaID())})
 		}
 	}
 }
@@ -234,6 +263,9 @@ func (host host) appendEntry(key entryKey) {
 
 // acceptAppend counts the acknowledgement at once. That includes every delay, because a commit is a separate step.
 func (host host) acceptAppend(last *entry) {
+	if host.checkRejoin(FindRejoin(last, host.machine.id)) {
+		return
+	}
 	host.raiseTerm(last.term)
 	host.last, host.votes = last, 0
 	if leader := host.getLeadership(); leader.isRunning {

@@ -32,6 +32,7 @@ type entryKey struct {
 	term          uint64
 	leader        Incarnation
 	supersedes    replicaSet
+	rejoiner      Incarnation
 	changesVoters bool
 }
 
@@ -44,12 +45,23 @@ type entry struct {
 
 func (last *entry) getPosition() Position { return Position{last.term, last.index} }
 
-func (last *entry) getOwnTimestamp() hlc.Timestamp { return hlc.Timestamp(last.term<<8 + last.index) }
+func (last *entry) getOwnTimestamp() hlc.Timestamp {
+	return hlc.MinValidTimestamp + hlc.Timestamp(last.term<<8+last.index)
+}
 
 func (last *entry) GetTimestamp(id identity.ReplicaID) hlc.Timestamp {
 	for ; last != nil; last = last.parent {
 		if last.supersedes.hasID(id) {
 			return last.getOwnTimestamp()
+		}
+	}
+	return 0
+}
+
+func (last *entry) GetIncarnation(id identity.ReplicaID) uint64 {
+	for ; last != nil; last = last.parent {
+		if last.supersedes.hasID(id) {
+			return uint64(last.rejoiner)
 		}
 	}
 	return 0
@@ -75,7 +87,9 @@ type disk struct {
 type modelReplica struct {
 	disk
 	// formerDisk is what a move left on another machine, with its witness. Its term is zero if there is none.
-	formerDisk       disk
+	formerDisk disk
+	// pausedDisk belongs to the paused machine of modelState. Its term is zero if there is none.
+	pausedDisk       disk
 	incarnationCount uint8
 	// votes is empty unless Raft is a candidate.
 	votes    replicaSet
@@ -104,11 +118,15 @@ type message struct {
 	participants [maxReplicaCount]Participant
 	// match is the entry that an Admission's sender counts as acknowledged, or nil.
 	match *entry
+	// rejoin is the receiver's latest in the log of a VoteRequest's sender.
+	rejoin Rejoin
 }
 
 type modelState struct {
 	replicas [maxReplicaCount]modelReplica
 	machines [maxReplicaCount]Machine
+	// pausedMachine is a process that was paused while a copy of its disk started.
+	pausedMachine Machine
 	// leaderships is indexed by term, less one.
 	leaderships [maxLeadershipCount]leadership
 	// committed is the last committed entry, which a quorum of committers acknowledged.
@@ -125,7 +143,7 @@ type modelState struct {
 }
 
 // machineFieldCount is the number of Machine's fields that computeFingerprint knows.
-const machineFieldCount = 10
+const machineFieldCount = 12
 
 var hashSeed = maphash.MakeSeed()
 
@@ -138,18 +156,22 @@ func mixValues[T comparable](hash uint64, values ...T) uint64 {
 
 func (state *modelState) computeFingerprint(replicaCount int) uint64 {
 	type scalars struct {
-		incarnation                     Incarnation
-		record                          Record
-		admission                       admission
-		witnessGeneration, campaignTerm uint64
-		isCurrent, isWon                bool
+		incarnation                      Incarnation
+		record                           Record
+		admission                        admission
+		witnessGeneration, campaignTerm  uint64
+		isCurrent, isWon, hasLeaderReply bool
+		leaderRejoin                     hlc.Timestamp
 	}
 	hash := mixValues(mixValues(0, state.replicas[:replicaCount]...), state.leaderships[:]...)
 	hash = mixValues(mixValues(mixValues(hash, state.committed), state.committers), state.network...)
-	for index := range replicaCount {
-		machine := &state.machines[index]
+	for index := range replicaCount + 1 {
+		machine := &state.pausedMachine
+		if index < replicaCount {
+			machine = &state.machines[index]
+		}
 		hash = mixValues(hash, scalars{machine.incarnation, machine.record, machine.admission,
-			machine.witnessGeneration, machine.campaign.term, machine.isCurrent, machine.campaign.isWon})
+			machine.witnessGeneration, machine.campaign.term, machine.isCurrent, machine.campaign.isWon, machine.hasLeaderReply, machine.leaderRejoin})
 		hash = mixValues(mixValues(hash, machine.permit...), machine.campaign.participants...)
 		hash = mixSet(mixSet(mixSet(hash, machine.statuses), machine.campaign.votes), machine.applicants)
 	}
@@ -299,7 +321,8 @@ func (model *model) checkInvariants(state *modelState) {
 		}
 		var voters *pb.ShardDescriptor
 		for index := range model.replicaCount {
-			if replica := &state.replicas[index]; replica.term <= term && state.machines[index].IsCurrent() {
+			if replica := &state.replicas[index]; replica.term <= term && state.machines[index].IsCurrent() &&
+				(earlier.last == nil || !model.getHost(state, index).isSupersededBy(FindRejoin(earlier.last, makeID(index)))) {
 				if earlier.confirmations |= 1 << index; replica.isLeader && replica.term == term {
 					voters = replica.applied.descriptor
 				}
@@ -311,7 +334,7 @@ func (model *model) checkInvariants(state *modelState) {
 	}
 	if !model.reportsOnlyLostWrites() && !state.committers.HasQuorum(func(id identity.ReplicaID) bool {
 		replica := &state.replicas[getIndex(id)]
-		return replica.isDamaged || replica.last.hasEntry(state.committed)
+		return replica.isDamaged || replica.last.hasEntry(state.committed) || replica.pausedDisk.last.hasEntry(state.committed)
 	}) {
 		state.violation = "the copies of a committed entry and the unrepaired disks are no quorum"
 	}

@@ -22,13 +22,16 @@ type budget struct {
 	// rollbacks are unnoticed, and corruptions recorded. splitLosses are corruptions that also lose the split.
 	rollbacks, corruptions, splitLosses uint8
 	directoryMoves, permits             uint8
+	// copies is at most 1. A process is paused while a copy of its disk starts, and switches is how often the other takes over.
+	copies, switches uint8
 }
 
 func (counts budget) isWithin(limit budget) bool {
 	return counts.campaigns <= limit.campaigns && counts.nominations <= limit.nominations && counts.writes <= limit.writes &&
 		counts.rejoins <= limit.rejoins && counts.lateReplies <= limit.lateReplies && counts.restarts <= limit.restarts &&
 		counts.powerLosses <= limit.powerLosses && counts.rollbacks <= limit.rollbacks && counts.corruptions <= limit.corruptions &&
-		counts.splitLosses <= limit.splitLosses && counts.directoryMoves <= limit.directoryMoves && counts.permits <= limit.permits
+		counts.splitLosses <= limit.splitLosses && counts.directoryMoves <= limit.directoryMoves && counts.permits <= limit.permits &&
+		counts.copies <= limit.copies && counts.switches <= limit.switches
 }
 
 // bounds limits a search.
@@ -140,6 +143,7 @@ func visitFollowerSteps(self host, visit stepVisitor) {
 	}
 	for last := state.committed; model.hasPartialAppends && !self.last.hasEntry(last); last = last.parent {
 		visit("installs a snapshot at index %d", int(last.index), func(next host) {
+			next.checkRejoin(FindRejoin(last, next.machine.id))
 			next.raiseTerm(last.term)
 			next.last, next.votes = last, 0
 			next.applyEntries(last)
@@ -170,7 +174,9 @@ func visitProbeSteps(self host, visit stepVisitor) {
 		if peer.isLeader && state.remaining.rejoins > 0 && self.machine.GetState() != Admitted {
 			visit("probes its leader, replica %d", index, func(next host) {
 				next.state.remaining.rejoins--
-				if sent := (message{to: index, event: next.makeProbe()}); model.hasSlowProbes {
+				probe := next.makeProbe().(Probe)
+				probe.KnownRejoin = peer.last.GetTimestamp(probe.From) // An earlier round has had the leader's reply.
+				if sent := (message{to: index, event: probe}); model.hasSlowProbes {
 					model.sendMessage(next.state, sent)
 				} else {
 					model.getHost(next.state, index).receiveMessage(&sent)
@@ -270,6 +276,21 @@ func visitRestartSteps(self host, visit stepVisitor) {
 			for index := range next.model.replicaCount {
 				next.model.getHost(next.state, index).restartOn(next.state.replicas[index].disk, false)
 			}
+		})
+	}
+	if remaining.copies > 0 && !self.isLeader {
+		visit("is paused, and a copy of its disk starts", 0, func(next host) {
+			next.state.remaining.copies--
+			next.pausedDisk, next.state.pausedMachine = next.disk, *next.machine
+			next.restartOn(next.disk, false)
+		})
+	}
+	if remaining.switches > 0 && self.pausedDisk.term != 0 {
+		visit("is paused, and its other process resumes", 0, func(next host) {
+			next.state.remaining.switches--
+			next.becomeFollower()
+			next.disk, next.pausedDisk, next.isDamaged = next.pausedDisk, next.disk, true
+			*next.machine, next.state.pausedMachine = next.state.pausedMachine, *next.machine
 		})
 	}
 	if remaining.directoryMoves > 0 && self.record.IsIntact {

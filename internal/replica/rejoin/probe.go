@@ -37,9 +37,13 @@ func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions 
 		return actions
 	}
 	machine.statuses = nil
+	knownRejoin := machine.leaderRejoin
+	if !machine.hasLeaderReply {
+		knownRejoin = view.LoggedRejoins.GetTimestamp(machine.id)
+	}
 	actions = append(actions, Send{Message: Probe{
 		From: machine.id, Incarnation: machine.incarnation, Record: machine.record,
-		AdmissionIndex: machine.admission.index, IsLeader: view.Leader == machine.id,
+		AdmissionIndex: machine.admission.index, IsLeader: view.Leader == machine.id, KnownRejoin: knownRejoin,
 	}})
 	// The own term may come from a failed election, so only a leader shows that a later term has begun.
 	if admission := machine.admission; admission.hasLostEntries && (view.Term <= admission.term || view.Leader == 0) {
@@ -65,6 +69,9 @@ func (machine *Machine) handleProbeReply(view *View, reply ProbeReply) []Action 
 		return nil
 	}
 	machine.statuses = append(slices.Clip(machine.statuses), reply.Status)
+	if reply.Status.IsLeader {
+		machine.leaderRejoin, machine.hasLeaderReply = reply.Status.LoggedRejoins.GetTimestamp(machine.id), true
+	}
 	if len(machine.statuses) == len(view.Voters.Replicas)-1 {
 		return machine.evaluateStatuses(view, false)
 	}

@@ -82,6 +82,11 @@ func (options scriptOptions) GetTimestamp(id identity.ReplicaID) hlc.Timestamp {
 	return hlc.Timestamp(options.getNumber("rejoin" + formatID(id)))
 }
 
+// GetIncarnation implements Rejoins.
+func (options scriptOptions) GetIncarnation(id identity.ReplicaID) uint64 {
+	return options.getNumber("by" + formatID(id))
+}
+
 func (options scriptOptions) getRecord() Record {
 	return Record{options.isSet("intact") || options.isSet("current"), hlc.Timestamp(options.getNumber("joined"))}
 }
@@ -155,6 +160,8 @@ func (script *script) runLine(line string) string {
 	case "child":
 		child := machine.OpenChild(view, 1, options.isSet("lost"))
 		return child.GetState().String()
+	case "superseded":
+		return strconv.FormatBool(machine.IsSupersededBy(FindRejoin(options, makeID(0)), view.AppliedRejoinTimestamp))
 	case "append":
 		return strconv.FormatBool(machine.AcceptsAppend(options.getNumber("term")))
 	case "heartbeat":
@@ -177,14 +184,15 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 		return ProbeTimer{options.isSet("timeout")}
 	case "probe":
 		return Probe{from, options.getIncarnation("incarnation"), options.getRecord(),
-			options.getNumber("admission"), options.isSet("leader")}
+			options.getNumber("admission"), options.isSet("leader"), hlc.Timestamp(options.getNumber("known"))}
 	case "reply":
 		return ProbeReply{options.getIncarnation("receiver"), Status{
 			from, options.getIncarnation("incarnation"), options.getRecord(), options.isSet("current"), options.isSet("leader"),
 			options.isSet("lost"), term, options.getPosition(), options.getDescriptor(), options,
 		}}
 	case "admission":
-		return Admission{from, options.getIncarnation("receiver"), term, options.getNumber("index"), options.isSet("lost")}
+		return Admission{from, options.getIncarnation("receiver"), term, options.getNumber("index"), options.isSet("lost"),
+			hlc.Timestamp(options.getNumber("timestamp"))}
 	case "permit":
 		return Permit{parseParticipants(options.values["for"])}
 	case "nomination":
@@ -210,6 +218,7 @@ func formatAction(action Action) string {
 		if action.Epoch == 0 {
 			return "ProposeRejoinOfAll"
 		}
+		return fmt.Sprint("ProposeRejoinOfAll ", action.Epoch)
 	case AnswerVoteRequest:
 		return fmt.Sprintf("vote candidate=%d voter=%d", action.Vote.Candidate, action.Vote.Voter)
 	case CountVotes:

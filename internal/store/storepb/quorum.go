@@ -2,8 +2,11 @@
 package storepb
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // CountsFor reports whether the report, from a replica that holds a key of descriptor, speaks for
@@ -18,5 +21,22 @@ func (report *VoterReport) CountsFor(descriptor *pb.ShardDescriptor, id identity
 // they were requested. findReport returns nil for a node without one. A stale or nil descriptor can
 // only make the result false.
 func HasQuorum(descriptor *pb.ShardDescriptor, findReport func(identity.NodeID) *VoterReport) bool {
-	return descriptor.HasQuorum(func(id identity.ReplicaID) bool { return findReport(id.GetNode()).CountsFor(descriptor, id) })
+	return descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+		report := findReport(id.GetNode())
+		return report.CountsFor(descriptor, id) && !slices.ContainsFunc(descriptor.Replicas, func(peer *pb.ReplicaDescriptor) bool {
+			other := findReport(peer.GetNode())
+			return other != nil && (other.ShardId == descriptor.Id || other.ShardId == report.ShardId) && other.supersedes(report)
+		})
+	})
+}
+
+// supersedes reports whether the report's log holds a Rejoin of another copy of the disk that made other.
+func (report *VoterReport) supersedes(other *VoterReport) bool {
+	var latest *shardpb.RejoinRecord
+	for _, record := range report.Rejoins {
+		if (record.ReplicaId == 0 || record.ReplicaId == other.ReplicaId) && record.Timestamp > latest.GetTimestamp() {
+			latest = record
+		}
+	}
+	return latest.GetTimestamp() > other.RejoinTimestamp && latest.Incarnation != other.Incarnation
 }
