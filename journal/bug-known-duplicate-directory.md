@@ -20,7 +20,9 @@ The copy counts only after a majority without it has logged its Rejoin R, so eac
 | Vote for or confirm a replica that has R | The request names R. A leader also drops the grants and the replies from before it logged R. |
 | Count in a poll for a cutoff | Each report has its log's rejoins, and excludes the reports that they supersede. |
 
-The first plan had every receiver check every response. The original's own check needs no field in appends and their responses.
+The first plan had every receiver check every response. The original's own check needs no field in appends and their responses. The larger
+bounds of the exhaustive check then found a gap after 1.6 million states: a replica that was not yet admitted installed a snapshot with R,
+and accepted a delayed admission from before R. Such an admission is void.
 
 A delayed probe could now depose a healthy replica, so a leader logs a Rejoin only for a probe that knows the previous one, and only once for an
 incarnation. For the same reason a superseded process does not exit: it cannot tell whether the other copy still runs. Two copies that

@@ -89,7 +89,9 @@ func (machine *Machine) admitApplicants(view *View) (actions []Action) {
 
 func (machine *Machine) handleAdmission(view *View, message Admission) (actions []Action) {
 	isOutdated := machine.admission.index != 0 && (message.Term <= machine.admission.term || message.Term < view.Term)
-	if machine.isCurrent || message.Receiver != machine.incarnation || isOutdated {
+	// A snapshot can bring another copy's Rejoin before the admission arrives.
+	isSuperseded := view.AppliedRejoinTimestamp > message.Timestamp && FindRejoin(view.LoggedRejoins, machine.id).Incarnation != machine.incarnation
+	if machine.isCurrent || message.Receiver != machine.incarnation || isOutdated || isSuperseded {
 		return nil
 	}
 	machine.admission = admission{message.Term, message.Index, message.HasLostEntries, message.Timestamp}
