@@ -25,7 +25,13 @@ Options that failed:
   disks then lost votes or entries after a recovery that had given up nothing. The recovery now records where it cut the log.
 
 **Tests.** `TestReplicaWithGivenUpEntriesIsRebuilt`, `TestGivenUpSplitDoesNotReplaceTheRecoveredShard` and
-`TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots` in `internal/store`.
+`TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots` in `internal/store`. The simulation's
+`TestNodesReturnAfterARecoveryThatGaveUpWrites` returns one or two such nodes under load and faults. It found a gap in the first fix: a route
+cache kept the bounds of a given-up split, so that every cross-shard write over them was aborted. It omits the checks of the replicas' logs,
+which assume that a committed entry stays committed. Without the fix, 45 of its 60 seeds fail.
+
+The exhaustive check of rejoin has no epochs: its Raft identifies an entry by its whole
+log, so it cannot show a reused term.
 
 **Cost.** New fields in the log, the checkpoint and the peer protocol. A recovered shard's messages grow by 11 bytes or more, and its
 log entries by 7. The rebuild erases the last copy of the given-up writes. Speed was not measured.

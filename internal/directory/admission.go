@@ -64,7 +64,7 @@ func (directory *Directory) readOwnRecord(done func(*pb.Error)) {
 func (directory *Directory) confirmCatalog(sequence uint64) {
 	admission := &directory.admission
 	directory.Sync(func(*pb.Error) {
-		if directory.sequence < sequence {
+		if !directory.hasSequence(sequence) {
 			admission.isReading = false
 			return
 		}

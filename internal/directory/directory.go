@@ -132,6 +132,7 @@ func Open(options Options) (*Directory, error) {
 		directory.catalog.put(record)
 		directory.publishLocation(record)
 	}
+	directory.catalog.removeGivenUpShards()
 	if err := directory.checkMembership(); err != nil {
 		return nil, err
 	}
@@ -243,6 +244,11 @@ func (directory *Directory) GetStats() Stats {
 func (directory *Directory) applyRecord(record *directorypb.Record) {
 	directory.catalog.put(record)
 	directory.sequence = record.Sequence
+	directory.observeRecord(record)
+}
+
+// observeRecord acts on a change of the catalog.
+func (directory *Directory) observeRecord(record *directorypb.Record) {
 	directory.publishLocation(record)
 	switch {
 	case record.Shard != nil:

@@ -92,12 +92,12 @@ func (directory *Directory) syncRecords(timeout time.Duration, done func(*pb.Err
 
 // waitForSequence calls done with failure if that is set, and otherwise once the node has the records up to sequence.
 func (directory *Directory) waitForSequence(sequence uint64, failure *pb.Error, done func(*pb.Error)) {
-	if failure != nil || directory.sequence >= sequence {
+	if failure != nil || directory.hasSequence(sequence) {
 		done(failure)
 		return
 	}
 	directory.Sync(func(failure *pb.Error) {
-		if failure == nil && directory.sequence < sequence {
+		if failure == nil && !directory.hasSequence(sequence) {
 			failure = newUnavailableError("the directory's leader changed while its records were read")
 		}
 		done(failure)

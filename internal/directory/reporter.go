@@ -28,6 +28,9 @@ type reporter struct {
 	*Directory
 	serviceID, hintSequence uint64
 	erasure                 erasureTracker
+	// serviceEpoch is the highest that a response has named. reload is nil unless the node fetches a new epoch's records.
+	serviceEpoch uint64
+	reload       *recordReload
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -62,6 +65,9 @@ func (reporter *reporter) runTick() {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
 		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
 			reporter.options.Store.ObserveDescriptor(newest)
+		}
+		if owner := reporter.options.Routes.Find(replica.Descriptor.Start).GetShard(); owner.HasGivenUp(replica.Descriptor) {
+			reporter.options.Store.ObserveDescriptor(owner)
 		}
 		if replica.IsLeader {
 			reporter.cancelObsoleteMove(replica)
@@ -137,10 +143,11 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 	reporter.erasure.observe(lowest)
 	report := &directorypb.Report{
 		Summary: reporter.makeSummary(replicas), Address: options.Address, Zone: options.Zone, MaxVersion: options.Tuning.MaxVersion,
-		RecordSequence: reporter.sequence, ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
+		ServiceId: reporter.serviceID, HintSequence: reporter.hintSequence,
 		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
+	report.RecordEpoch, report.RecordSequence = reporter.getRecordPosition()
 	for _, peer := range listPeers(replicas, options.NodeID) {
 		report.PeerIds = append(report.PeerIds, uint32(peer))
 	}
@@ -210,14 +217,27 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 		reporter.meter.forgetReports()
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
+	if epoch, _ := reporter.getRecordPosition(); feed.RecordEpoch != epoch {
+		reporter.reload = &recordReload{feed.RecordEpoch, newCatalog()}
+	}
+	isChanged := len(feed.Records) > 0 && reporter.reload == nil
 	for _, encoded := range feed.Records {
 		record := &directorypb.Record{}
 		if err := record.UnmarshalVT(encoded); err != nil {
 			reporter.options.Logger.Error("cannot decode a directory record", "previous_sequence", reporter.sequence, "error", err)
 			return
 		}
-		reporter.applyRecord(record)
+		if reporter.reload != nil {
+			reporter.reload.catalog.put(record)
+		} else {
+			reporter.applyRecord(record)
+		}
 	}
+	if reporter.reload != nil && !feed.HasMore {
+		reporter.finishReload()
+		isChanged = true
+	}
+	reporter.catalog.removeGivenUpShards()
 	reporter.hintSequence = feed.HintSequence
 	for _, hint := range feed.Hints {
 		reporter.hints[identity.ShardID(hint.ShardId)] = hint
@@ -226,7 +246,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	lowest, current := reporter.options.Store.TakeWatermarks()
 	reporter.erasure.observe(lowest)
 	reporter.erasure.learnEpoch(feed.ServiceId, feed.ErasureEpoch, current)
-	if len(feed.Records) > 0 {
+	if isChanged {
 		reporter.applyClusterState()
 	}
 	reporter.observeAddressCheck(feed.AddressFailure, feed.IsCheckingAddress)

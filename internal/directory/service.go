@@ -160,6 +160,7 @@ func (service *service) initialize(records []*directorypb.Record) {
 	for _, record := range records {
 		service.applyRecord(record)
 	}
+	service.catalog.removeGivenUpShards()
 	service.mover.loadCopysets()
 	transaction := service.beginTransaction()
 	if service.clusterRowTimestamp == 0 {
@@ -303,7 +304,7 @@ func (service *service) writeQueued() {
 		}
 		for index, operation := range operations {
 			if responses[index] != nil {
-				responses[index].Sequence = transaction.lastSequence
+				responses[index].Sequence, responses[index].Epoch = transaction.lastSequence, transaction.getCluster().GetEpoch()
 			}
 			if operation.respond != nil {
 				operation.respond(responses[index])
@@ -342,6 +343,9 @@ func (service *service) commit(transaction *transaction, done func(isCommitted b
 			service.isWriting, service.clusterRowTimestamp = false, response.Write.CommitTimestamp
 			for _, record := range records {
 				service.applyRecord(record)
+			}
+			for _, shardID := range service.catalog.removeGivenUpShards() {
+				delete(service.mover.moves, shardID)
 			}
 			done(true)
 		})

@@ -87,6 +87,7 @@ func (service *service) sendFeeds() {
 // first, and then the leader hints.
 func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
 	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad}
+	feed.RecordEpoch = service.catalog.getCluster().GetEpoch()
 	check := service.nodes[identity.NodeID(report.Summary.NodeId)].addressCheck
 	feed.AddressFailure, feed.IsCheckingAddress = check.failure, check.isRunning
 	for record := range service.encodedRecords.listFrom(report.RecordSequence + 1) {

@@ -59,7 +59,14 @@ func (service *service) hasAllReports() bool {
 func (service *service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	id := identity.NodeID(report.Summary.GetNodeId())
 	node := service.catalog.getNode(id)
+	if epoch := service.catalog.getCluster().GetEpoch(); report.RecordEpoch > epoch {
+		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has records of epoch %d, above the directory's %d", id, report.RecordEpoch, epoch)})
+		return
+	} else if report.RecordEpoch < epoch {
+		report.RecordSequence = 0
+	}
 	if node == nil {
+		service.restoreRegistration(report)
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
 	}

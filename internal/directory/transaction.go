@@ -24,10 +24,14 @@ type transaction struct {
 // beginTransaction numbers records from the clock, so that sequences still increase after a
 // forced recovery has lost the newest rows.
 func (service *service) beginTransaction() *transaction {
-	return &transaction{
+	begun := &transaction{
 		catalog: service.catalog, records: map[recordKey]*directorypb.Record{},
 		lastSequence: max(service.catalog.records.getLastSequence(), uint64(service.options.Clock.GetPhysicalTime())),
 	}
+	if begun.getCluster() != nil {
+		begun.beginEpoch(service.options.Store.GetRoute(identity.DirectoryShardID).GetShard().GetEpoch())
+	}
+	return begun
 }
 
 func (transaction *transaction) get(key recordKey) *directorypb.Record {
@@ -56,7 +60,9 @@ func (transaction *transaction) getNode(node identity.NodeID) *directorypb.NodeR
 func (transaction *transaction) listNodes() []*directorypb.NodeRecord {
 	var nodes []*directorypb.NodeRecord
 	for id := uint32(1); id < transaction.getCluster().NextNodeId; id++ {
-		nodes = append(nodes, transaction.getNode(identity.NodeID(id)))
+		if node := transaction.getNode(identity.NodeID(id)); node != nil { // A recovery skips IDs.
+			nodes = append(nodes, node)
+		}
 	}
 	return nodes
 }
@@ -84,7 +90,8 @@ func (transaction *transaction) finish() []*directorypb.Record {
 }
 
 func (transaction *transaction) putDescriptor(descriptor *pb.ShardDescriptor) {
-	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation {
+	if transaction.get(getShardKey(descriptor.GetShardID())).GetShard().GetGeneration() >= descriptor.Generation ||
+		transaction.catalog.isGivenUp(descriptor) {
 		return
 	}
 	transaction.put(&directorypb.Record{Shard: descriptor})

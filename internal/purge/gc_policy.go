@@ -158,6 +158,17 @@ func (service *Service) runPolicyTick() {
 			service.updatePolicy(policyCaller{}, service.expireHolds, done)
 		})
 	}
+	// The shards keep a policy that a recovery of the directory gave up, until a later version replaces it.
+	if epoch := options.Directory.GetEpoch(); epoch != service.policyEpoch {
+		service.holds.runExclusively(holdTask{kind: taskUpdate}, func(done func(*pb.Error)) {
+			service.updatePolicy(policyCaller{}, service.expireHolds, func(failure *pb.Error) {
+				if failure == nil {
+					service.policyEpoch = epoch
+				}
+				done(failure)
+			})
+		})
+	}
 	for _, record := range service.policy.GetHolds() {
 		service.maintainHold(record.Hold)
 	}

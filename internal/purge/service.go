@@ -53,9 +53,11 @@ type Service struct {
 	// settings is immutable, and has its defaults filled in.
 	settings *pb.PurgeSettings
 	// policy is immutable, and nil until the node knows the cluster's.
-	policy    *shardpb.GCPolicy
-	holds     holdMaintenance
-	publisher publisher
+	policy *shardpb.GCPolicy
+	// policyEpoch is the directory's epoch in which this process last replaced the policy as its leader.
+	policyEpoch identity.Epoch
+	holds       holdMaintenance
+	publisher   publisher
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime

@@ -13,7 +13,7 @@ import (
 
 // Segment is a span with the newest known route of its keys. After a split of which only one
 // side is known, the other side keeps the parent's route, whose replicas can name the new one.
-// Shards never merge, so a segment of the cache is always a union of whole shards.
+// Shards merge only in a recovery, whose route joins their segments, so a segment is always a union of whole shards.
 type Segment struct {
 	Span keyspan.Span
 	// Route is nil if no route is known.
@@ -117,7 +117,11 @@ func (cache *Cache) Update(route *pb.Route) bool {
 		if !bytes.Equal(old.Span.Start, inside.Start) {
 			replacements = append(replacements, Segment{Span: keyspan.Span{Start: old.Span.Start, End: inside.Start}, Route: old.Route})
 		}
-		replacements = append(replacements, Segment{Span: inside, Route: merged})
+		if last := len(replacements) - 1; last >= 0 && replacements[last].Route.GetShard() == merged.Shard {
+			replacements[last].Span.End = inside.End // A recovery has given up the split.
+		} else {
+			replacements = append(replacements, Segment{Span: inside, Route: merged})
+		}
 		if !bytes.Equal(old.Span.End, inside.End) {
 			replacements = append(replacements, Segment{Span: keyspan.Span{Start: inside.End, End: old.Span.End}, Route: old.Route})
 		}

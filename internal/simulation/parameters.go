@@ -59,6 +59,8 @@ type parameters struct {
 	silencesNewShards bool
 	// These select withholdEntries and repeatRecovery.
 	hasVoterWithoutEntries, repeatsRecovery bool
+	// givesUpEntries omits the checks of the replicas' logs, which assume that a committed entry stays committed.
+	givesUpEntries bool
 	// clockRate and timerSalt choose the timeouts; see scaleTimeouts. Zero keeps those of production.
 	clockRate int
 	timerSalt uint64

@@ -61,6 +61,9 @@ func (cluster *cluster) serveRequest(target *machine, request *pb.Request, respo
 		}
 		cluster.counts["checked: read quorums"]++
 		// The leader's term may have begun in the step in which the get arrived.
+		if cluster.givesUpEntries {
+			return
+		}
 		shard, term := cluster.replication.findShard(shardID), uint64(math.MaxUint64)
 		for ledTerm, leader := range shard.leaders {
 			if leader.GetID().GetNode() == node && ledTerm >= route.Term {

@@ -75,6 +75,9 @@ func (model *replicationModel) findShard(id identity.ShardID) *shardModel {
 
 // observeReplication checks the replicas of a process that has just started, at each of its steps.
 func (cluster *cluster) observeReplication(observed *machine) {
+	if cluster.givesUpEntries {
+		return
+	}
 	store, id := observed.node.Store, observed.id
 	copies := slices.DeleteFunc(slices.Clone(cluster.replication.copies),
 		func(local *durableCopy) bool { return local.node != id || local.isRetired })

@@ -899,8 +899,6 @@ type CacheFile struct {
 	// The copy has every change up to this one.
 	Sequence uint64    `protobuf:"fixed64,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Records  []*Record `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// The directory shard's epoch that the records belong to.
-	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Zero in a file of an earlier release.
 	ClusterId     uint64 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -949,13 +947,6 @@ func (x *CacheFile) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
-}
-
-func (x *CacheFile) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
 }
 
 func (x *CacheFile) GetClusterId() uint64 {
@@ -2193,8 +2184,10 @@ type ServiceResponse struct {
 	// That of the write that confirmed the response. It is above those of all earlier responses.
 	Sequence uint64 `protobuf:"fixed64,40,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An earlier attempt has recorded the change, and whether a later change of its object has followed.
-	IsRepeated    bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
-	IsSuperseded  bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	IsRepeated   bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsSuperseded bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// With sequence: the directory shard's epoch.
+	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2332,6 +2325,13 @@ func (x *ServiceResponse) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *ServiceResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // ShardOrder tells a shard's leader to do one of three things.
@@ -2686,11 +2686,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vCopysetList\x12:\n" +
 	"\bcopysets\x18\x01 \x03(\v2\x1e.tidemark.directory.v1.CopysetR\bcopysets\"$\n" +
 	"\aCopyset\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x95\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x7f\n" +
 	"\tCacheFile\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x127\n" +
-	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.tidemark.directory.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"h\n" +
 	"\x04Seed\x12(\n" +
@@ -2810,7 +2809,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"readNodeId\x120\n" +
 	"\x14get_erasure_evidence\x18\v \x01(\bR\x12getErasureEvidence\x12#\n" +
 	"\rread_sequence\x18( \x01(\bR\freadSequence\x125\n" +
-	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\xeb\x05\n" +
+	"\x06change\x18) \x01(\v2\x1d.tidemark.directory.v1.ChangeR\x06change\"\x81\x06\n" +
 	"\x0fServiceResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x127\n" +
 	"\bredirect\x18\x02 \x01(\v2\x1b.tidemark.directory.v1.SeedR\bredirect\x12/\n" +
@@ -2827,7 +2826,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsequence\x18( \x01(\x06R\bsequence\x12\x1f\n" +
 	"\vis_repeated\x18) \x01(\bR\n" +
 	"isRepeated\x12#\n" +
-	"\ris_superseded\x18* \x01(\bR\fisSuperseded\"\xf7\x01\n" +
+	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12\x14\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xf7\x01\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +

@@ -1,0 +1,108 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// An operator's recovery of the directory shard can give up records that nodes have cached, and IDs that are in use.
+// The records of each epoch of that shard are therefore a separate history: a node replaces its whole copy.
+// A recovery of a data shard can give up a split, whose children then leave every catalog.
+
+// These exceed the numbers of IDs that the entries given up by one recovery can have assigned.
+const skippedNodeIDCount, skippedShardIDCount = 10_000, 1_000_000
+
+// beginEpoch makes the first write after a recovery of the directory shard skip the IDs that may be in use.
+func (transaction *transaction) beginEpoch(epoch identity.Epoch) {
+	if transaction.getCluster().GetEpoch() < uint64(epoch) {
+		cluster := transaction.editCluster()
+		cluster.Epoch = uint64(epoch)
+		cluster.NextNodeId += skippedNodeIDCount
+		cluster.NextShardId += skippedShardIDCount
+	}
+}
+
+// restoreRegistration registers the sender of report again if a recovery has given up its record.
+func (service *service) restoreRegistration(report *directorypb.Report) {
+	id, cluster := report.Summary.GetNodeId(), service.catalog.getCluster()
+	if cluster.GetEpoch() == 0 || id == 0 || id >= cluster.NextNodeId {
+		return
+	}
+	service.update(func(transaction *transaction) {
+		if transaction.getNode(identity.NodeID(id)) == nil {
+			transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{
+				Id: id, Address: report.Address, Zone: report.Zone, MaxVersion: report.MaxVersion,
+			}})
+		}
+	})
+}
+
+// GetEpoch returns the directory shard's epoch that the node's copy of the records belongs to.
+func (directory *Directory) GetEpoch() identity.Epoch {
+	return identity.Epoch(directory.catalog.getCluster().GetEpoch())
+}
+
+// recordReload collects the records of a new epoch. The previous ones stay in effect until it is complete.
+type recordReload struct {
+	epoch   uint64
+	catalog *catalog
+}
+
+// getRecordPosition returns the epoch and the sequence after which the next feed continues.
+func (reporter *reporter) getRecordPosition() (epoch, sequence uint64) {
+	if reload := reporter.reload; reload != nil {
+		return reload.epoch, reload.catalog.records.getLastSequence()
+	}
+	return uint64(reporter.GetEpoch()), reporter.sequence
+}
+
+// finishReload replaces the node's records, and reports each of them as changed.
+func (reporter *reporter) finishReload() {
+	reporter.catalog, reporter.reload = reporter.reload.catalog, nil
+	reporter.sequence = reporter.catalog.records.getLastSequence()
+	for _, name := range slices.Sorted(maps.Keys(reporter.watchers)) {
+		if reporter.catalog.records.get(getSettingKey(name)) == nil {
+			reporter.observeRecord(&directorypb.Record{Setting: &directorypb.Setting{Name: name}})
+		}
+	}
+	for record := range reporter.catalog.records.listFrom(0) {
+		reporter.observeRecord(record)
+	}
+	reporter.cacheFile.scheduleWrite(0)
+}
+
+// hasSequence reports whether the node has the records up to sequence, of the latest epoch that a service has named.
+func (directory *Directory) hasSequence(sequence uint64) bool {
+	return directory.sequence >= sequence && uint64(directory.GetEpoch()) >= directory.reporter.serviceEpoch
+}
+
+// isGivenUp reports whether a descriptor in the catalog shows that a recovery has given up the split that created descriptor.
+func (catalog *catalog) isGivenUp(descriptor *pb.ShardDescriptor) bool {
+	return catalog.recoveredShards.Find(descriptor.Start).GetShard().HasGivenUp(descriptor)
+}
+
+// observeEpoch runs before the catalog stores descriptor.
+func (catalog *catalog) observeEpoch(descriptor *pb.ShardDescriptor) {
+	if id := descriptor.GetShardID(); descriptor.GetEpoch() != 0 && id != identity.DirectoryShardID {
+		catalog.recoveredShards.Update(&pb.Route{Shard: descriptor})
+		catalog.hasNewRecovery = catalog.hasNewRecovery || descriptor.GetEpoch() != catalog.getShard(id).GetEpoch()
+	}
+}
+
+// removeGivenUpShards follows each batch of records, and returns the shards that it has removed.
+func (catalog *catalog) removeGivenUpShards() (removedIDs []identity.ShardID) {
+	if catalog.hasNewRecovery {
+		catalog.hasNewRecovery = false
+		catalog.shardIDs = slices.DeleteFunc(catalog.shardIDs, func(id identity.ShardID) bool {
+			if catalog.isGivenUp(catalog.getShard(id)) {
+				removedIDs, catalog.givenUpShardIDs[id] = append(removedIDs, id), true
+			}
+			return catalog.givenUpShardIDs[id]
+		})
+	}
+	return removedIDs
+}

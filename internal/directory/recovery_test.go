@@ -1,0 +1,137 @@
+package directory_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge"
+	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
+)
+
+// giveUpChanges runs change, and returns the founders to their earlier disks. The first four recover every shard
+// that waits. The fifth then returns with the given-up history, and later nodes run throughout.
+func (cluster *testCluster) giveUpChanges(change func()) {
+	founders := cluster.nodes[:5]
+	var backups []*memfs.FS
+	for _, founder := range founders[:4] {
+		backups = append(backups, founder.disk.Clone())
+	}
+	change()
+	cluster.world.RunFor(3 * time.Second)
+	cluster.killNodes(founders...)
+	for index, founder := range founders[:4] {
+		founder.disk, founder.config.FS, founder.config.Witness = backups[index], backups[index], &raftlog.MemoryWitness{}
+		require.NoError(cluster.t, cluster.startNode(founder))
+	}
+	cluster.world.RunFor(time.Second)
+	for _, shard := range founders[0].Store.ListReplicas() {
+		id, reports := shard.Descriptor.GetShardID(), map[identity.NodeID]*pb.ReplicaStatus{}
+		for _, founder := range founders[:4] {
+			for _, info := range founder.Store.ListReplicas() {
+				if info.Descriptor.GetShardID() == id {
+					reports[founder.id] = info.MakeReport()
+				}
+			}
+		}
+		for _, founder := range founders[:4] {
+			founder.Loop.Post(func() { founder.Store.PermitRecovery(rejoin.MakePermit(id, reports)) })
+		}
+	}
+	cluster.getDirectoryLeader()
+	require.NoError(cluster.t, cluster.startNode(founders[4]))
+}
+
+func (cluster *testCluster) storeSetting(name, value string) {
+	require.Nil(cluster.t, cluster.setSetting(cluster.nodes[0], name, []byte(value)))
+}
+
+func TestNodesDropTheSettingsThatARecoveryGaveUp(t *testing.T) {
+	cluster := newTestCluster(t, 6, directory.Tuning{DisableBalancing: true})
+	cluster.storeSetting("changed", "kept")
+	cluster.world.RunFor(2 * time.Second)
+	watched := map[string]string{}
+	for _, name := range []string{"changed", "added"} {
+		cluster.nodes[5].Directory.WatchSetting(name, func(value []byte) { watched[name] = string(value) })
+	}
+	cluster.giveUpChanges(func() {
+		cluster.storeSetting("changed", "given up")
+		cluster.storeSetting("added", "given up")
+	})
+	expected := map[string]string{"changed": "kept", "added": ""}
+	for _, target := range slices.Backward(cluster.nodes) {
+		for _, name := range []string{"added", "changed"} {
+			require.Nil(t, cluster.run(target, func(agent *directory.Directory, done func(*pb.Error)) { agent.SyncSetting(name, done) }))
+			require.Equal(t, expected[name], string(target.Directory.GetSetting(name)), "setting %q on node %d", name, target.id)
+		}
+	}
+	require.Equal(t, expected, watched)
+
+	cluster.world.RunFor(time.Second)
+	cluster.restartNodes(cluster.nodes[5])
+	require.Empty(t, cluster.nodes[5].Directory.GetSetting("added"))
+}
+
+func TestRecoveryReusesNoNodeIDAndRegistersTheForgottenNode(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+	cluster.giveUpChanges(func() { cluster.addNodes(1) })
+	registration, failure := await(cluster, cluster.nodes[0], func(done func(*directory.Registration, *pb.Error)) {
+		cluster.nodes[0].Directory.Register("another token", "another address", "", directory.CurrentVersion, done)
+	})
+	require.Nil(t, failure)
+	require.Greater(t, registration.NodeId, uint32(6))
+	cluster.waitUntil("node 6 is registered", 10*time.Second, func() bool {
+		return cluster.nodes[0].Directory.GetNode(6).GetAddress() == cluster.nodes[5].address
+	})
+}
+
+func TestShardWhoseSplitWasGivenUpLeavesEveryCatalog(t *testing.T) {
+	cluster := newTestCluster(t, 6, directory.Tuning{DisableBalancing: true})
+	splitAt := func(key string) identity.ShardID {
+		via := cluster.nodes[0]
+		require.Nil(t, cluster.run(via, func(agent *directory.Directory, done func(*pb.Error)) { agent.SplitShard([]byte(key), done) }))
+		cluster.world.RunFor(2 * time.Second)
+		return via.Routes.Find([]byte(key)).Shard.GetShardID()
+	}
+	var givenUpID identity.ShardID
+	cluster.giveUpChanges(func() { givenUpID = splitAt("m") })
+	cluster.world.RunFor(5 * time.Second)
+	require.NotEqual(t, givenUpID, splitAt("t"))
+	for _, target := range cluster.nodes {
+		require.Nil(t, target.Directory.GetRoute(givenUpID), "node %d", target.id)
+	}
+}
+
+// The data shard lives on other nodes than the directory, so it keeps the hold's policy through the recovery.
+func TestShardsDropAHoldThatARecoveryOfTheDirectoryGaveUp(t *testing.T) {
+	cluster := newTestCluster(t, 8, directory.Tuning{DisableBalancing: true})
+	for index := range uint32(3) {
+		require.Nil(t, cluster.run(cluster.nodes[0], func(agent *directory.Directory, done func(*pb.Error)) {
+			agent.MoveReplica(&pb.MoveReplicaRequest{ShardId: 2, FromNodeId: index + 1, ToNodeId: index + 6}, done)
+		}))
+		cluster.world.RunFor(3 * time.Second)
+	}
+	hasHold := func() bool {
+		return slices.ContainsFunc(cluster.nodes[7].Store.AppendReplicas(nil), func(local *replica.Replica) bool {
+			return len(local.GetState().GCPolicy.GetHolds()) > 0
+		})
+	}
+	cluster.giveUpChanges(func() {
+		via := cluster.nodes[0]
+		_, failure := await(cluster, via, func(done func(*pb.Hold, *pb.Error)) {
+			via.Purges.CreateHold(&pb.CreateHoldRequest{Name: "given-up", Span: pb.NewSpan(keyspan.Span{})}, purge.HoldOwner{}, done)
+		})
+		require.Nil(t, failure)
+		cluster.waitUntil("the shard has the hold", 5*time.Second, hasHold)
+	})
+	cluster.waitUntil("the shard has no hold", 20*time.Second, func() bool { return !hasHold() })
+}

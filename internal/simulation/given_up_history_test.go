@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/env/memfs"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/replica/rejoin"
+)
+
+// runGivenUpOperations acknowledges writes, purges and splits, whose outcome the checker then takes for unknown.
+func (scenario *scenario) runGivenUpOperations() {
+	history := &scenario.history
+	writeCount, acknowledgedCount := len(history.writes), len(history.acknowledged)
+	for range 1 + scenario.random.IntN(20) {
+		switch keyIndex := scenario.random.IntN(scenario.keyCount); scenario.random.IntN(10) {
+		case 0:
+			_ = scenario.tryWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{Start: makeKey(keyIndex)})}})
+		case 1:
+			_ = scenario.waitForCall(func(done func(*pb.Error)) {
+				scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(makeKey(keyIndex), done) })
+			})
+		default:
+			scenario.putKey(keyIndex, 1)
+		}
+	}
+	scenario.runFor(drawDuration(scenario.random, time.Millisecond, time.Second))
+	for _, write := range history.writes[writeCount:] {
+		write.Outcome, write.Commit = checker.OutcomeUnknown, 0
+	}
+	history.acknowledged = history.acknowledged[:acknowledgedCount]
+}
+
+// recoverAmong permits the recovery of every shard of the running machines.
+func (scenario *scenario) recoverAmong(present []*machine) {
+	for _, shard := range scenario.listShards() {
+		reports := map[identity.NodeID]*pb.ReplicaStatus{}
+		for id, info := range shard.infos {
+			reports[id] = info.MakeReport()
+		}
+		permit := rejoin.MakePermit(shard.descriptor.GetShardID(), reports)
+		for _, machine := range present {
+			running := machine.node
+			running.Loop.Post(func() { running.Store.PermitRecovery(permit) })
+		}
+	}
+}
+
+func isRecovered(member *machine) bool {
+	for _, info := range member.node.Store.ListReplicas() {
+		if !info.IsVerified {
+			return false
+		}
+	}
+	return true
+}
+
+// The disks of a majority lose what was acknowledged, and the operator recovers without the others. Those return
+// with that history while the recovered one is under load and faults.
+func TestNodesReturnAfterARecoveryThatGaveUpWrites(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			runScript(t, seed, func(parameters *parameters) {
+				parameters.givesUpEntries, parameters.callInterval = true, 20*time.Millisecond
+				parameters.faults = []Fault{FaultKill, FaultIsolation, FaultPause, FaultDelayedMessages}
+				parameters.faultInterval, parameters.maxFaultDuration = 300*time.Millisecond, time.Second
+				parameters.actions, parameters.actionInterval = []action{actionSplit, actionTransfer, actionTransfer}, 300*time.Millisecond
+				parameters.readBurstInterval, parameters.loadDuration, parameters.maxSplitCount = 200*time.Millisecond, 3*time.Second, 2
+				parameters.budgets.LogBytes = []int64{8 << 10, 64 << 20}[seed%2]
+			}, returnAfterRecovery)
+		})
+	}
+}
+
+func returnAfterRecovery(scenario *scenario) {
+	random := scenario.random
+	for keyIndex := range scenario.keyCount {
+		scenario.putKey(keyIndex, 1)
+	}
+	scenario.runFor(time.Second)
+	machines := slices.Clone(scenario.machines)
+	random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
+	absentCount := 1 + random.IntN(2)
+	absent, present := machines[:absentCount], machines[absentCount:]
+	var backups []*memfs.FS
+	for _, restored := range present {
+		backups = append(backups, restored.copyDisk())
+	}
+	scenario.runGivenUpOperations()
+	for _, stopped := range absent {
+		stopped.stopRandomly(forever)
+	}
+	for index, restored := range present {
+		restored.powerOff(time.Millisecond)
+		restored.disk, restored.isRolledBack = backups[index], true
+	}
+	clear(scenario.observed.descriptors)
+	scenario.runFor(time.Second)
+	scenario.recoverAmong(present)
+	require.True(scenario.t, scenario.waitUntil(func() bool {
+		return !slices.ContainsFunc(present, func(member *machine) bool { return !isRecovered(member) })
+	}, 10*time.Second), "the recovery has not ended")
+
+	for _, stopped := range absent {
+		stopped.scheduleStart(drawDuration(random, time.Millisecond, 2*time.Second))
+	}
+	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
+	scenario.startLoad()
+	scenario.runFaultPhase()
+}
