@@ -25,6 +25,9 @@ import (
 // probeInterval is how long an endpoint may leave a probe unanswered before the next is probed too.
 const probeInterval = time.Second
 
+// directoryProbeTimeout lets the probes pass two endpoints that are cut off.
+const directoryProbeTimeout = 4 * probeInterval
+
 var readOnlyMethod = regexp.MustCompile(`/(Get|List|Check)\w*$`)
 
 // failoverConnection sends each call to an endpoint that has just answered a probe. It repeats a
@@ -53,17 +56,23 @@ func (connection *failoverConnection) attachCluster(ctx context.Context) (contex
 	return recipient.Identity{ClusterID: identity.ClusterID(connection.clusterID.Load())}.Attach(ctx), nil
 }
 
-// probeEndpoint fails if the node is unreachable, still starting or in another cluster. A refusal counts as an answer.
-func (*failoverConnection) probeEndpoint(ctx context.Context, endpoint *grpc.ClientConn) error {
+// endpointProbe makes a call that tells whether endpoint can serve others.
+type endpointProbe func(ctx context.Context, endpoint *grpc.ClientConn) error
+
+// probeNode fails if the node is unreachable, still starting or in another cluster.
+func probeNode(ctx context.Context, endpoint *grpc.ClientConn) error {
 	_, err := recipient.FetchClusterID(ctx, endpoint)
-	if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated {
-		return nil
-	}
 	return err
 }
 
-// selectEndpoint returns the first endpoint that answers, or the first error if all fail.
-func (connection *failoverConnection) selectEndpoint(ctx context.Context) (*grpc.ClientConn, error) {
+// probeDirectory also fails if the node cannot reach the directory's leader.
+func probeDirectory(ctx context.Context, endpoint *grpc.ClientConn) error {
+	_, err := pb.NewPurgesClient(endpoint).GetFence(ctx, &pb.GetFenceRequest{})
+	return err
+}
+
+// selectEndpoint returns the first endpoint that answers probe, or the first error if all fail. A refusal counts as an answer.
+func (connection *failoverConnection) selectEndpoint(ctx context.Context, probe endpointProbe) (*grpc.ClientConn, error) {
 	count := len(connection.endpoints)
 	if count == 1 {
 		return connection.endpoints[0], nil
@@ -81,12 +90,12 @@ func (connection *failoverConnection) selectEndpoint(ctx context.Context) (*grpc
 	for startedCount, failedCount := 0, 0; failedCount < count; {
 		if startedCount < count {
 			index := (firstIndex + startedCount) % count
-			probes.Go(func() { results <- probeResult{index, connection.probeEndpoint(ctx, connection.endpoints[index])} })
+			probes.Go(func() { results <- probeResult{index, probe(ctx, connection.endpoints[index])} })
 			startedCount++
 		}
 		select {
 		case result := <-results:
-			if result.err == nil {
+			if code := status.Code(result.err); code == codes.OK || code == codes.PermissionDenied || code == codes.Unauthenticated {
 				connection.preferredIndex.Store(int64(result.index))
 				return connection.endpoints[result.index], nil
 			}
@@ -99,8 +108,8 @@ func (connection *failoverConnection) selectEndpoint(ctx context.Context) (*grpc
 }
 
 // isReplaced reports whether another endpoint answers a probe before the given one does.
-func (connection *failoverConnection) isReplaced(ctx context.Context, endpoint *grpc.ClientConn) bool {
-	selected, err := connection.selectEndpoint(ctx)
+func (connection *failoverConnection) isReplaced(ctx context.Context, endpoint *grpc.ClientConn, probe endpointProbe) bool {
+	selected, err := connection.selectEndpoint(ctx, probe)
 	return err == nil && selected != endpoint
 }
 
@@ -113,9 +122,12 @@ func (connection *failoverConnection) watchEndpoint(ctx context.Context, cancel 
 		case <-ctx.Done():
 			return
 		case <-time.After(probeInterval):
-			if connection.isReplaced(ctx, endpoint) {
+			// A node that is cut off from its peers still answers probeNode. If the directory is down, none answers probeDirectory.
+			limited, cancelProbes := context.WithTimeout(ctx, directoryProbeTimeout)
+			if connection.isReplaced(ctx, endpoint, probeNode) || connection.isReplaced(limited, endpoint, probeDirectory) {
 				cancel(errEndpointReplaced)
 			}
+			cancelProbes()
 		}
 	}
 }
@@ -161,7 +173,7 @@ func (connection *failoverConnection) sendChange(ctx context.Context, method str
 
 func (connection *failoverConnection) sendCall(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	for {
-		endpoint, err := connection.selectEndpoint(ctx)
+		endpoint, err := connection.selectEndpoint(ctx, probeNode)
 		if err != nil {
 			return err
 		}
@@ -175,7 +187,7 @@ func (connection *failoverConnection) sendCall(ctx context.Context, method strin
 		cancel(nil)
 		watcher.Wait()
 		hasFailedOver := errors.Is(context.Cause(attempt), errEndpointReplaced) ||
-			status.Code(err) == codes.Unavailable && connection.isReplaced(ctx, endpoint)
+			status.Code(err) == codes.Unavailable && connection.isReplaced(ctx, endpoint, probeNode)
 		if err == nil || !hasFailedOver {
 			return err
 		}
@@ -189,7 +201,7 @@ func (connection *failoverConnection) NewStream(ctx context.Context, description
 	if err != nil {
 		return nil, err
 	}
-	endpoint, err := connection.selectEndpoint(ctx)
+	endpoint, err := connection.selectEndpoint(ctx, probeNode)
 	if err != nil {
 		return nil, err
 	}
