@@ -4,7 +4,7 @@ State: fixed
 
 A model tester of suspected bugs paused a leader that had received a purge with a seal. The call timed out, a rerun and `seal remove`
 succeeded, and ten puts were acknowledged. The node resumed, sealed the span again and removed all ten. A timed-out `CreateSeal` or
-`RemoveSeal` could likewise reverse later calls.
+`RemoveSeal` could likewise reverse later calls, which a model tester of the clients showed with the Python client.
 
 **Cause.** The node fixed the fence when it ran the request, and fixed a new one whenever a shard refused it. A second gap needed no
 refusal: a pause between the seal and the cutoff.

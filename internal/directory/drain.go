@@ -14,6 +14,8 @@ import (
 const (
 	drainTimeout      = 5 * time.Second
 	drainPollInterval = 10 * time.Millisecond
+	// drainCancellation is the key in localTokens of the latest cancellation.
+	drainCancellation = "drain cancellation"
 )
 
 // DrainNode calls Drain on a node, or ends its drain.
@@ -38,6 +40,7 @@ func (directory *Directory) handleDrain(request *pb.DrainNodeRequest, done func(
 		case failure != nil:
 			done(failure)
 		case request.Cancel:
+			directory.changes.localTokens[drainCancellation] = request.Fence.GetToken()
 			directory.setDraining(false)
 			done(nil)
 		default:
@@ -59,19 +62,20 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 	// Summaries show the flag before this node asks for its peers', so that of two concurrent drains
 	// at least one sees the other.
 	directory.isDraining = true
-	object := directory.describeDrain()
-	token := directory.changes.localTokens[object]
+	object, tokens := directory.describeDrain(), directory.changes.localTokens
+	token := tokens[object]
 	directory.collectSummaries(listPeers(options.Store.ListReplicas(), options.NodeID), func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
-		if directory.changes.localTokens[object] != token {
-			done(newSupersededError(object))
-			return
-		}
-		if failure := directory.checkQuorums(summaries); failure != nil {
-			directory.setDraining(directory.changes.isDrainAccepted)
+		switch failure := directory.checkQuorums(summaries); {
+		case failure != nil:
+			if tokens[object] == token { // Otherwise the later change decides.
+				directory.setDraining(directory.changes.isDrainAccepted)
+			}
 			done(failure)
-			return
+		case tokens[drainCancellation] > token:
+			done(newSupersededError(object))
+		default:
+			directory.Drain(true, done)
 		}
-		directory.Drain(true, done)
 	})
 }
 

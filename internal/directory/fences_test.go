@@ -2,6 +2,7 @@ package directory_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,4 +72,23 @@ func TestOnePrincipalCannotStarveAnothersUpdate(t *testing.T) {
 	}))
 	require.Less(t, attemptCount, floodCount/5, "the neighbor's calls wait for each other, and the tenant's does not wait for them")
 	cluster.waitUntil("every call has finished", time.Minute, func() bool { return finishedCount == floodCount })
+}
+
+func TestOverlappingRefusedDrainsChangeNothing(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{})
+	target, failureCount := cluster.getDirectoryLeader(), 0
+	for _, peer := range slices.DeleteFunc(slices.Clone(cluster.nodes), func(peer *testNode) bool { return peer == target })[:2] {
+		peer.process.Pause()
+	}
+	for range 2 {
+		target.Loop.Post(func() {
+			target.Directory.DrainNode(&pb.DrainNodeRequest{NodeId: uint32(target.id)}, func(failure *pb.Error) {
+				require.NotNil(t, failure)
+				failureCount++
+			})
+		})
+	}
+	cluster.waitUntil("both drains are refused", time.Minute, func() bool { return failureCount == 2 })
+	cluster.world.RunFor(2 * time.Second)
+	require.True(t, target.Liveness.CanLead(target.id))
 }
