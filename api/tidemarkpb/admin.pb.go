@@ -105,8 +105,10 @@ type NodeStatus struct {
 	Replicas []*ReplicaStatus   `protobuf:"bytes,20,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The highest lag_nanoseconds of its replicas.
 	LagNanoseconds uint64 `protobuf:"varint,21,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// What the node has discarded since its process started, because a recovery gave it up.
+	GivenUpWrites []string `protobuf:"bytes,40,rep,name=given_up_writes,json=givenUpWrites,proto3" json:"given_up_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -284,6 +286,13 @@ func (x *NodeStatus) GetLagNanoseconds() uint64 {
 		return x.LagNanoseconds
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetGivenUpWrites() []string {
+	if x != nil {
+		return x.GivenUpWrites
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -488,7 +497,7 @@ type ClusterStatus struct {
 	NodeId uint32 `protobuf:"varint,10,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The available shards that refuse puts.
 	PutRefusingShardCount uint32 `protobuf:"varint,11,opt,name=put_refusing_shard_count,json=putRefusingShardCount,proto3" json:"put_refusing_shard_count,omitempty"`
-	// Why the cluster tolerates fewer failures than usual even when every node runs.
+	// Why the cluster tolerates fewer failures than usual even when every node runs, and the nodes' given_up_writes.
 	Warnings      []string `protobuf:"bytes,12,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -632,9 +641,11 @@ type ShardStatus struct {
 	// Set with needs_recovery. Pass it to Recover to accept the missing voters and the losses above.
 	RecoveryPermit *RecoveryPermit `protobuf:"bytes,12,opt,name=recovery_permit,json=recoveryPermit,proto3" json:"recovery_permit,omitempty"`
 	// Why the shard refuses puts although it is available. Normally empty.
-	PutRefusal    string `protobuf:"bytes,13,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PutRefusal string `protobuf:"bytes,13,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
+	// With needs_recovery: the shards that were split off after the state of every replica that answers. Recover discards them.
+	DiscardedShardIds []uint64 `protobuf:"varint,40,rep,packed,name=discarded_shard_ids,json=discardedShardIds,proto3" json:"discarded_shard_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -758,14 +769,23 @@ func (x *ShardStatus) GetPutRefusal() string {
 	return ""
 }
 
+func (x *ShardStatus) GetDiscardedShardIds() []uint64 {
+	if x != nil {
+		return x.DiscardedShardIds
+	}
+	return nil
+}
+
 type VerifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If unset, every key.
 	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// If zero, a timestamp at or above every acknowledged write.
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Also compares the whole directory shard, whose ID is 1, at its own latest timestamp.
+	IncludeDirectory bool `protobuf:"varint,3,opt,name=include_directory,json=includeDirectory,proto3" json:"include_directory,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VerifyRequest) Reset() {
@@ -810,6 +830,13 @@ func (x *VerifyRequest) GetReadTimestamp() uint64 {
 		return x.ReadTimestamp
 	}
 	return 0
+}
+
+func (x *VerifyRequest) GetIncludeDirectory() bool {
+	if x != nil {
+		return x.IncludeDirectory
+	}
+	return false
 }
 
 // ShardVerification holds the digests of one shard's part of the span.
@@ -969,7 +996,7 @@ func (x *ReplicaDigest) GetResumeKey() []byte {
 }
 
 // RecoveryPermit describes a shard's replicas at one moment. It permits one election among them, and is
-// void once one of its voters restarts or votes.
+// void once one of them restarts or votes.
 type RecoveryPermit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -1745,7 +1772,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xc7\x06\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xef\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1771,7 +1798,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x14disk_available_bytes\x18\x12 \x01(\x04R\x12diskAvailableBytes\x12A\n" +
 	"\bcounters\x18\x13 \x03(\v2%.tidemark.v1.NodeStatus.CountersEntryR\bcounters\x126\n" +
 	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x12'\n" +
-	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x1a;\n" +
+	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x12&\n" +
+	"\x0fgiven_up_writes\x18( \x03(\tR\rgivenUpWrites\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x95\x03\n" +
@@ -1809,7 +1837,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\anode_id\x18\n" +
 	" \x01(\rR\x06nodeId\x127\n" +
 	"\x18put_refusing_shard_count\x18\v \x01(\rR\x15putRefusingShardCount\x12\x1a\n" +
-	"\bwarnings\x18\f \x03(\tR\bwarnings\"\xbb\x04\n" +
+	"\bwarnings\x18\f \x03(\tR\bwarnings\"\xeb\x04\n" +
 	"\vShardStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12!\n" +
 	"\fis_available\x18\x02 \x01(\bR\visAvailable\x126\n" +
@@ -1825,10 +1853,12 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x10lagging_node_ids\x18\v \x03(\rR\x0elaggingNodeIds\x12D\n" +
 	"\x0frecovery_permit\x18\f \x01(\v2\x1b.tidemark.v1.RecoveryPermitR\x0erecoveryPermit\x12\x1f\n" +
 	"\vput_refusal\x18\r \x01(\tR\n" +
-	"putRefusal\"]\n" +
+	"putRefusal\x12.\n" +
+	"\x13discarded_shard_ids\x18( \x03(\x04R\x11discardedShardIds\"\x8a\x01\n" +
 	"\rVerifyRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"\xb4\x01\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12+\n" +
+	"\x11include_directory\x18\x03 \x01(\bR\x10includeDirectory\"\xb4\x01\n" +
 	"\x11ShardVerification\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12%\n" +
