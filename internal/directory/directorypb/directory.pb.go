@@ -168,9 +168,11 @@ type NodeRecord struct {
 	// restored disk are, until an erasure epoch shows that no node has such files.
 	RegressedWatermarks *Watermarks `protobuf:"bytes,8,opt,name=regressed_watermarks,json=regressedWatermarks,proto3" json:"regressed_watermarks,omitempty"`
 	// Unset before the node's first report.
-	Retention     *RetentionFlags `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *RetentionFlags `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The cluster's next_node_id when regressed_watermarks was last written.
+	RegressionNextNodeId uint32 `protobuf:"varint,50,opt,name=regression_next_node_id,json=regressionNextNodeId,proto3" json:"regression_next_node_id,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -266,6 +268,66 @@ func (x *NodeRecord) GetRetention() *RetentionFlags {
 	return nil
 }
 
+func (x *NodeRecord) GetRegressionNextNodeId() uint32 {
+	if x != nil {
+		return x.RegressionNextNodeId
+	}
+	return 0
+}
+
+// EndedRegression says that purges committed above erased_through may have been on a disk until end_timestamp.
+type EndedRegression struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ErasedThrough uint64                 `protobuf:"fixed64,1,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
+	EndTimestamp  uint64                 `protobuf:"fixed64,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedRegression) Reset() {
+	*x = EndedRegression{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedRegression) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedRegression) ProtoMessage() {}
+
+func (x *EndedRegression) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedRegression.ProtoReflect.Descriptor instead.
+func (*EndedRegression) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EndedRegression) GetErasedThrough() uint64 {
+	if x != nil {
+		return x.ErasedThrough
+	}
+	return 0
+}
+
+func (x *EndedRegression) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
 // RetentionFlags are a node's --history and --erasure-deadline.
 type RetentionFlags struct {
 	state                      protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +339,7 @@ type RetentionFlags struct {
 
 func (x *RetentionFlags) Reset() {
 	*x = RetentionFlags{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +351,7 @@ func (x *RetentionFlags) String() string {
 func (*RetentionFlags) ProtoMessage() {}
 
 func (x *RetentionFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +364,7 @@ func (x *RetentionFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionFlags.ProtoReflect.Descriptor instead.
 func (*RetentionFlags) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionFlags) GetHistoryNanoseconds() int64 {
@@ -332,7 +394,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +406,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +419,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Watermarks) GetBase() uint64 {
@@ -384,7 +446,7 @@ type SpanWatermark struct {
 
 func (x *SpanWatermark) Reset() {
 	*x = SpanWatermark{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +458,7 @@ func (x *SpanWatermark) String() string {
 func (*SpanWatermark) ProtoMessage() {}
 
 func (x *SpanWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +471,7 @@ func (x *SpanWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanWatermark.ProtoReflect.Descriptor instead.
 func (*SpanWatermark) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SpanWatermark) GetSpan() *tidemarkpb.Span {
@@ -437,7 +499,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +511,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +524,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Setting) GetName() string {
@@ -488,6 +550,8 @@ type ClusterRecord struct {
 	ErasedThrough uint64 `protobuf:"fixed64,4,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
 	// Set if some keys have a higher watermark than erased_through.
 	Watermarks *Watermarks `protobuf:"bytes,5,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// Ascending in both fields.
+	EndedRegressions []*EndedRegression `protobuf:"bytes,50,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
 	// The directory shard's epoch when this was written.
 	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -496,7 +560,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +572,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +585,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClusterRecord) GetVersion() uint32 {
@@ -559,6 +623,13 @@ func (x *ClusterRecord) GetWatermarks() *Watermarks {
 	return nil
 }
 
+func (x *ClusterRecord) GetEndedRegressions() []*EndedRegression {
+	if x != nil {
+		return x.EndedRegressions
+	}
+	return nil
+}
+
 func (x *ClusterRecord) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -586,7 +657,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +669,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +682,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetSequence() uint64 {
@@ -677,7 +748,7 @@ type FenceLog struct {
 
 func (x *FenceLog) Reset() {
 	*x = FenceLog{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +760,7 @@ func (x *FenceLog) String() string {
 func (*FenceLog) ProtoMessage() {}
 
 func (x *FenceLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +773,7 @@ func (x *FenceLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceLog.ProtoReflect.Descriptor instead.
 func (*FenceLog) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FenceLog) GetTokens() []uint64 {
@@ -749,7 +820,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +832,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +845,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetFence() *tidemarkpb.Fence {
@@ -814,7 +885,7 @@ type CopysetList struct {
 
 func (x *CopysetList) Reset() {
 	*x = CopysetList{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +897,7 @@ func (x *CopysetList) String() string {
 func (*CopysetList) ProtoMessage() {}
 
 func (x *CopysetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +910,7 @@ func (x *CopysetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopysetList.ProtoReflect.Descriptor instead.
 func (*CopysetList) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopysetList) GetCopysets() []*Copyset {
@@ -858,7 +929,7 @@ type Copyset struct {
 
 func (x *Copyset) Reset() {
 	*x = Copyset{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +941,7 @@ func (x *Copyset) String() string {
 func (*Copyset) ProtoMessage() {}
 
 func (x *Copyset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +954,7 @@ func (x *Copyset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
 func (*Copyset) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copyset) GetNodeIds() []uint32 {
@@ -907,7 +978,7 @@ type CacheFile struct {
 
 func (x *CacheFile) Reset() {
 	*x = CacheFile{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +990,7 @@ func (x *CacheFile) String() string {
 func (*CacheFile) ProtoMessage() {}
 
 func (x *CacheFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1003,7 @@ func (x *CacheFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheFile.ProtoReflect.Descriptor instead.
 func (*CacheFile) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CacheFile) GetSequence() uint64 {
@@ -967,7 +1038,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1050,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1063,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Seed) GetRoute() *tidemarkpb.Route {
@@ -1021,7 +1092,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1104,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1117,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Registration) GetClusterId() uint64 {
@@ -1097,7 +1168,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1180,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1193,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeSummary) GetNodeId() uint32 {
@@ -1228,7 +1299,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1311,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1324,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -1288,7 +1359,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1371,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1384,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -1353,7 +1424,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1436,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1449,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1439,7 +1510,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1522,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1535,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1577,14 +1648,16 @@ type ErasureEvidence struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster *Watermarks            `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The nodes that can hold rows.
-	Nodes         []*NodeEvidence `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nodes []*NodeEvidence `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// As in ClusterRecord.
+	EndedRegressions []*EndedRegression `protobuf:"bytes,3,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1669,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1682,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -1622,6 +1695,13 @@ func (x *ErasureEvidence) GetCluster() *Watermarks {
 func (x *ErasureEvidence) GetNodes() []*NodeEvidence {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ErasureEvidence) GetEndedRegressions() []*EndedRegression {
+	if x != nil {
+		return x.EndedRegressions
 	}
 	return nil
 }
@@ -1639,7 +1719,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1731,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1744,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -1699,7 +1779,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1791,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1804,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -1761,7 +1841,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1853,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1866,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -1842,7 +1922,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1934,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1947,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -1958,7 +2038,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2050,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2063,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2030,7 +2110,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2122,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2135,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2194,7 +2274,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2286,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2299,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2354,7 +2434,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2446,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2459,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2442,7 +2522,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2534,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2547,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2497,7 +2577,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2589,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2602,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2564,7 +2644,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2576,7 +2656,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2589,7 +2669,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -2628,7 +2708,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xe7\x02\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x9e\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2640,7 +2720,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"maxVersion\x12\x1b\n" +
 	"\tis_erased\x18\a \x01(\bR\bisErased\x12T\n" +
 	"\x14regressed_watermarks\x18\b \x01(\v2!.tidemark.directory.v1.WatermarksR\x13regressedWatermarks\x12C\n" +
-	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\"\x83\x01\n" +
+	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x125\n" +
+	"\x17regression_next_node_id\x182 \x01(\rR\x14regressionNextNodeId\"]\n" +
+	"\x0fEndedRegression\x12%\n" +
+	"\x0eerased_through\x18\x01 \x01(\x06R\rerasedThrough\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x06R\fendTimestamp\"\x83\x01\n" +
 	"\x0eRetentionFlags\x12/\n" +
 	"\x13history_nanoseconds\x18\x01 \x01(\x03R\x12historyNanoseconds\x12@\n" +
 	"\x1cerasure_deadline_nanoseconds\x18\x02 \x01(\x03R\x1aerasureDeadlineNanoseconds\"`\n" +
@@ -2653,7 +2737,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x02\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -2662,7 +2746,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eerased_through\x18\x04 \x01(\x06R\rerasedThrough\x12A\n" +
 	"\n" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
-	"watermarks\x12\x14\n" +
+	"watermarks\x12S\n" +
+	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12\x14\n" +
 	"\x05epoch\x18( \x01(\x04R\x05epoch\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
@@ -2754,10 +2839,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
 	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12!\n" +
-	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"\x89\x01\n" +
+	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
-	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\"\xa7\x01\n" +
+	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
+	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xa7\x01\n" +
 	"\fNodeEvidence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
 	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
@@ -2867,119 +2953,122 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
 	(*NodeRecord)(nil),                     // 2: tidemark.directory.v1.NodeRecord
-	(*RetentionFlags)(nil),                 // 3: tidemark.directory.v1.RetentionFlags
-	(*Watermarks)(nil),                     // 4: tidemark.directory.v1.Watermarks
-	(*SpanWatermark)(nil),                  // 5: tidemark.directory.v1.SpanWatermark
-	(*Setting)(nil),                        // 6: tidemark.directory.v1.Setting
-	(*ClusterRecord)(nil),                  // 7: tidemark.directory.v1.ClusterRecord
-	(*Record)(nil),                         // 8: tidemark.directory.v1.Record
-	(*FenceLog)(nil),                       // 9: tidemark.directory.v1.FenceLog
-	(*Change)(nil),                         // 10: tidemark.directory.v1.Change
-	(*CopysetList)(nil),                    // 11: tidemark.directory.v1.CopysetList
-	(*Copyset)(nil),                        // 12: tidemark.directory.v1.Copyset
-	(*CacheFile)(nil),                      // 13: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                           // 14: tidemark.directory.v1.Seed
-	(*Registration)(nil),                   // 15: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                    // 16: tidemark.directory.v1.NodeSummary
-	(*ShardUsage)(nil),                     // 17: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 18: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 19: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 20: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 21: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 22: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 23: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 24: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 25: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 26: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 27: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 28: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 29: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 30: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 31: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 32: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 33: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 34: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 35: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 36: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 37: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 38: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 39: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 40: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 41: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 42: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 43: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 44: tidemark.v1.DrainNodeRequest
+	(*EndedRegression)(nil),                // 3: tidemark.directory.v1.EndedRegression
+	(*RetentionFlags)(nil),                 // 4: tidemark.directory.v1.RetentionFlags
+	(*Watermarks)(nil),                     // 5: tidemark.directory.v1.Watermarks
+	(*SpanWatermark)(nil),                  // 6: tidemark.directory.v1.SpanWatermark
+	(*Setting)(nil),                        // 7: tidemark.directory.v1.Setting
+	(*ClusterRecord)(nil),                  // 8: tidemark.directory.v1.ClusterRecord
+	(*Record)(nil),                         // 9: tidemark.directory.v1.Record
+	(*FenceLog)(nil),                       // 10: tidemark.directory.v1.FenceLog
+	(*Change)(nil),                         // 11: tidemark.directory.v1.Change
+	(*CopysetList)(nil),                    // 12: tidemark.directory.v1.CopysetList
+	(*Copyset)(nil),                        // 13: tidemark.directory.v1.Copyset
+	(*CacheFile)(nil),                      // 14: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 15: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 16: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 17: tidemark.directory.v1.NodeSummary
+	(*ShardUsage)(nil),                     // 18: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 19: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 20: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 21: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 22: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 23: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 24: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 25: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 26: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 27: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 28: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 29: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 30: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 31: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 32: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 33: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 34: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 35: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 36: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 37: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 38: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 39: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 40: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 41: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 42: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 43: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 44: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 45: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	33, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
-	4,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
-	3,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	5,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	34, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
-	4,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	2,  // 7: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	35, // 8: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
-	6,  // 9: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
-	7,  // 10: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	11, // 11: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
-	9,  // 12: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	36, // 13: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
-	12, // 14: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
-	8,  // 15: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	37, // 16: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	38, // 17: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	14, // 18: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	4,  // 19: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	16, // 20: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	35, // 21: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	18, // 22: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	17, // 23: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	19, // 24: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	4,  // 25: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	3,  // 26: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	4,  // 27: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	22, // 28: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	4,  // 29: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	4,  // 30: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	18, // 31: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	24, // 32: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	23, // 33: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	6,  // 34: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	20, // 35: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 36: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	26, // 37: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	39, // 38: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	40, // 39: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	41, // 40: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	10, // 41: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	42, // 42: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	14, // 43: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	25, // 44: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	43, // 45: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	16, // 46: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	17, // 47: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	8,  // 48: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 49: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	21, // 50: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	36, // 51: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	23, // 52: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	17, // 53: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	29, // 54: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	30, // 55: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	44, // 56: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	42, // 57: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	16, // 58: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	34, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	5,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	6,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
+	35, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	5,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	3,  // 7: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	2,  // 8: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
+	36, // 9: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	7,  // 10: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
+	8,  // 11: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
+	12, // 12: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
+	10, // 13: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
+	37, // 14: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	13, // 15: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
+	9,  // 16: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	38, // 17: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	39, // 18: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	15, // 19: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	5,  // 20: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	17, // 21: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	36, // 22: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	19, // 23: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	18, // 24: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	20, // 25: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	5,  // 26: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 27: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	5,  // 28: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	23, // 29: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	3,  // 30: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	5,  // 31: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 32: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	19, // 33: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	25, // 34: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	24, // 35: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	7,  // 36: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	21, // 37: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 38: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	27, // 39: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	40, // 40: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	41, // 41: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	42, // 42: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	11, // 43: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	43, // 44: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	15, // 45: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	26, // 46: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	44, // 47: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	17, // 48: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	18, // 49: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	9,  // 50: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 51: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	22, // 52: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	37, // 53: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	24, // 54: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	18, // 55: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	30, // 56: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	31, // 57: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	45, // 58: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	43, // 59: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	17, // 60: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -2993,7 +3082,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
