@@ -13,7 +13,8 @@ type descriptorReserve struct {
 	firstDescriptor, maxWaitingCount int
 
 	mutex sync.Mutex
-	// waiting holds, oldest first, the connections in the reserve that have sent nothing and may be peers.
+	// waiting holds, oldest first, the connections in the reserve that may be peers. The end of a handshake closes
+	// its connection, because a verified peer continues on a duplicate, so closing a listed one never affects a peer.
 	waiting []net.Conn
 }
 

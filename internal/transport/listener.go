@@ -24,7 +24,8 @@ const (
 // SplitListener divides the TCP connections of listener by their first byte: those of the peer
 // protocol go to peers, all others to clients. It consumes no byte and does not wrap the
 // connections. Closing both results closes listener. It closes the client connections that would
-// take the last third of descriptorLimit, which is the process's limit of open files.
+// take the last third of descriptorLimit, which is the process's limit of open files, and bounds the
+// peer connections there. A peer connection that completes its handshake must be duplicated, as osenv.Socket.Detach does.
 func SplitListener(listener net.Listener, descriptorLimit int, logger *slog.Logger) (peers, clients net.Listener) {
 	reserve, warnings := newDescriptorReserve(descriptorLimit), rate.Sometimes{Interval: warningInterval}
 	peerBranch, clientBranch := newBranchListener(listener), newBranchListener(listener)
@@ -36,7 +37,8 @@ func SplitListener(listener net.Listener, descriptorLimit int, logger *slog.Logg
 			isReserved := reserve.addConnection(connection)
 			go func() {
 				firstByte, err := peekFirstByte(connection)
-				if isReserved {
+				// Anyone can send the peers' first byte. Such a connection stays listed during its handshake.
+				if isReserved && (err != nil || firstByte != magic[0]) {
 					reserve.removeConnection(connection)
 				}
 				switch {
