@@ -94,10 +94,11 @@ func (server *Server) reserveMemory(prototype proto.Message, encoded []byte, dea
 // admitRequest validates request, records its caller, and charges it unless reserveMemory has. It takes over
 // reservedBytes. Unless it returns an error, the caller releases chargedBytes once the request is answered.
 func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedBytes int64) (chargedBytes int64, failure *pb.Error) {
-	if failure = cmp.Or(request.Validate(), request.Write.RequireCutoff()); failure != nil {
+	if failure = cmp.Or(request.Validate(), request.Write.RequireCutoff(), server.checkDirectReplica(request)); failure != nil {
 		server.releaseRequest(reservedBytes)
 		return 0, failure
 	}
+	request.DiscardUnknownFields()
 	request.Principal = caller.Name
 	write := request.Write
 	bindRequestID(write.GetId(), caller.Name)
@@ -116,4 +117,14 @@ func (server *Server) admitRequest(caller Caller, request *pb.Request, reservedB
 			"the requests in flight on this node reach its limit of %d bytes", budget.limitBytes)
 	}
 	return byteCount, nil
+}
+
+// checkDirectReplica refuses a direct read that asks for another node's replica.
+func (server *Server) checkDirectReplica(request *pb.Request) *pb.Error {
+	replicaNodeID := max(request.Get.GetReplicaNodeId(), request.Scan.GetReplicaNodeId())
+	if !request.Direct || replicaNodeID == 0 || replicaNodeID == uint32(server.getRecipient().NodeID) {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "replica_node_id is %d, but a direct read uses the replica of node %d, which received it",
+		replicaNodeID, server.getRecipient().NodeID)
 }

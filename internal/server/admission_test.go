@@ -32,7 +32,7 @@ func getAllocatedBytes(run func()) uint64 {
 func TestTooManyOperationsAreRefusedBeforeDecoding(t *testing.T) {
 	const count, expectedMessage = maxOperationCount + 2, "request has 1048578 operations, which count as 16777248 bytes, above the limit of 16777216"
 	// The encoder copies unknown fields verbatim, so the sender decodes nothing either.
-	write, spans, split := &pb.WriteRequest{}, &pb.GetTimestampRequest{}, &pb.PreSplitRequest{}
+	write, spans := &pb.WriteRequest{}, &pb.GetTimestampRequest{}
 	write.ProtoReflect().SetUnknown(append(encodeEmptyElements(3, count/2), encodeEmptyElements(4, count/2)...))
 	spans.ProtoReflect().SetUnknown(encodeEmptyElements(1, count))
 	// The decoder merges a repeated write field into one.
@@ -52,6 +52,7 @@ func TestTooManyOperationsAreRefusedBeforeDecoding(t *testing.T) {
 	}
 	server, client := startStreamServer(t, 1<<30, func(_ *pb.Request, respond func(*pb.Response)) { respond(&pb.Response{}) })
 	_, connect := startFramedTest(t)
+	fixture := startGuardFixture(t, nil, nil)
 	for name, send := range map[string]func(*testing.T){
 		"unary": func(t *testing.T) {
 			_, writeError := client.Write(t.Context(), write)
@@ -81,7 +82,7 @@ func TestTooManyOperationsAreRefusedBeforeDecoding(t *testing.T) {
 			})
 		},
 		"administration": func(t *testing.T) {
-			require.ErrorContains(t, codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encodeEmptyElements(1, count))}, split), expectedMessage)
+			require.ErrorContains(t, fixture.callMethod(t.Context(), pb.Fleet_PreSplit_FullMethodName, encodeEmptyElements(1, count)), expectedMessage)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

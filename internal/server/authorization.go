@@ -24,7 +24,7 @@ type Caller struct {
 
 // Authorizer decides what a caller may do. It is called on any goroutine.
 type Authorizer interface {
-	// AuthorizeMethod checks a full gRPC method name, or the path of an HTTP request.
+	// AuthorizeMethod checks a full gRPC method name, or the pattern of an HTTP handler.
 	AuthorizeMethod(caller Caller, method string) *pb.Error
 	// AuthorizeRequest checks a valid request without serving it.
 	AuthorizeRequest(caller Caller, request *pb.Request) *pb.Error
@@ -59,28 +59,25 @@ func (server *Server) authorizeMethod(caller Caller, method string) *pb.Error {
 	return server.authorizer.AuthorizeMethod(caller, method)
 }
 
+// interceptUnary validates the text of an authorized request, and fences it if it is a change.
 func (server *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if failure := server.admitCall(ctx, info.FullMethod); failure != nil {
-		return nil, failure
-	}
-	return handleWithValidText(ctx, request, info.FullMethod, handle)
-}
-
-// interceptStartup guards the formation service before the roles are loaded.
-func (server *Server) interceptStartup(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if server.config.Credentials != nil {
-		if failure := security.NewPolicy(nil).AuthorizeLevel(getCaller(ctx).Name, getRequiredLevel(info.FullMethod), info.FullMethod); failure != nil {
+	// The caller may have lost its role while the call waited. The gate checks a data request again.
+	if methodGuards[info.FullMethod].maxUserCallCount != admittedPerRequest {
+		if failure := server.authorizeMethod(getCaller(ctx), info.FullMethod); failure != nil {
 			return nil, failure
 		}
 	}
-	return handleWithValidText(ctx, request, info.FullMethod, handle)
+	return handleWithValidText(ctx, request, info.FullMethod, func(ctx context.Context, request any) (any, error) {
+		return server.interceptChange(ctx, request, info, handle)
+	})
 }
 
-func (server *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if failure := server.admitCall(stream.Context(), info.FullMethod); failure != nil {
-		return failure
+// admitStartupCall guards the formation service before the roles are loaded.
+func (server *Server) admitStartupCall(ctx context.Context, method string) *pb.Error {
+	if server.config.Credentials == nil {
+		return nil
 	}
-	return handle(service, stream)
+	return security.NewPolicy(nil).AuthorizeLevel(getCaller(ctx).Name, getRequiredLevel(method), method)
 }
 
 func (server *Server) getRecipient() recipient.Identity {

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/bufferpool"
 )
 
@@ -49,13 +50,22 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isMessage {
 		return fmt.Errorf("cannot unmarshal a %T", value)
 	}
-	if len(encoded) > maxUncountedBytes {
-		if _, failure := estimateDecodedBytes(message, encoded); failure != nil {
-			return failure
-		}
+	if failure := decodeMessage(encoded, message); failure != nil {
+		return failure
 	}
-	if generated, isGenerated := value.(generatedMessage); isGenerated {
-		return generated.UnmarshalVTUnsafe(encoded)
+	return nil
+}
+
+// decodeMessage fills message, whose keys and values may then point into encoded.
+func decodeMessage(encoded []byte, message proto.Message) *pb.Error {
+	var err error
+	if generated, isGenerated := message.(generatedMessage); isGenerated {
+		err = generated.UnmarshalVTUnsafe(encoded)
+	} else {
+		err = proto.Unmarshal(encoded, message)
 	}
-	return proto.Unmarshal(encoded, message)
+	if err != nil {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "request of %d bytes is malformed: %v", len(encoded), err)
+	}
+	return nil
 }

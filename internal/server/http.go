@@ -30,9 +30,11 @@ func (server *Server) newHTTPServer() *http.Server {
 	root.Handle("GET /livez", newHealthHandler(server.checkLiveness))
 	root.Handle("GET /readyz", newHealthHandler(server.checkReadiness))
 	root.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		// The pattern names the handler that will run, however the path is escaped.
+		_, pattern := pages.Handler(request)
 		if !server.isStarted() {
 			http.Error(writer, server.describeStartup(), http.StatusServiceUnavailable)
-		} else if failure := server.authorizeMethod(newCaller(request.TLS), request.URL.Path); failure == nil {
+		} else if failure := server.authorizeMethod(newCaller(request.TLS), pattern); failure == nil {
 			pages.ServeHTTP(writer, request)
 		} else if failure.Code == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 			http.Error(writer, failure.Message, http.StatusServiceUnavailable)

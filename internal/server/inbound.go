@@ -3,12 +3,10 @@ package server
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
@@ -18,14 +16,14 @@ import (
 // gRPC buffers a whole message before the request budget can refuse it. Three limits bound those buffers:
 //   - A connection that has buffered over maxUnmeteredBytes reads on only while it holds one of the node's slots.
 //     That threshold falls to minUnmeteredBytes as the connections together fill the node's shared buffer.
-//   - On each connection, maxUnaryReceiveCount unary writes receive at a time. The others get one stream window.
-//   - Those others are refused when the connection has buffered maxConnectionBytes.
+//   - On each connection, maxReceiveCount unary calls receive at a time. The others get one stream window.
+//   - Those others, and the streams beyond the first maxReceiveCount, are refused when the connection has buffered maxConnectionBytes.
 const (
-	streamWindowBytes    = 1 << 20
-	maxUnmeteredBytes    = 3 << 20
-	minUnmeteredBytes    = 64 << 10
-	maxUnaryReceiveCount = 2
-	maxConnectionBytes   = maxUnaryReceiveCount*pb.MaxMessageBytes + 8<<20
+	streamWindowBytes  = 1 << 20
+	maxUnmeteredBytes  = 3 << 20
+	minUnmeteredBytes  = 64 << 10
+	maxReceiveCount    = 2
+	maxConnectionBytes = maxReceiveCount*pb.MaxMessageBytes + 8<<20
 	// A connection keeps its slot while it reads minSlotBytes per slotInterval. After the first
 	// interval, it keeps it only until its next message is complete.
 	slotInterval, minSlotBytes = time.Second, 256 << 10
@@ -70,11 +68,12 @@ func (inbound *inboundBudget) getUnmeteredBytes() int {
 // meteredConnection estimates the bytes that gRPC has read and not yet decoded.
 type meteredConnection struct {
 	net.Conn
-	inbound       *inboundBudget
-	outbound      outboundMeter
-	unaryReceives chan struct{}
-	lifetime      context.Context
-	cancel        context.CancelFunc
+	inbound  *inboundBudget
+	outbound outboundMeter
+	// unaryReceives and streamReceives are semaphores of maxReceiveCount.
+	unaryReceives, streamReceives chan struct{}
+	lifetime                      context.Context
+	cancel                        context.CancelFunc
 
 	mutex         sync.Mutex
 	bufferedBytes int
@@ -96,7 +95,8 @@ type meteredAddress struct {
 }
 
 func newMeteredConnection(connection net.Conn, inbound *inboundBudget, responses *responseBudget) *meteredConnection {
-	metered := &meteredConnection{Conn: connection, inbound: inbound, unaryReceives: make(chan struct{}, maxUnaryReceiveCount), overflow: make(chan struct{})}
+	metered := &meteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{})}
+	metered.unaryReceives, metered.streamReceives = make(chan struct{}, maxReceiveCount), make(chan struct{}, maxReceiveCount)
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
 	metered.outbound.budget = responses
 	// gRPC closes a connection whose read fails.
@@ -135,7 +135,7 @@ func (connection *meteredConnection) Read(buffer []byte) (int, error) {
 	defer connection.mutex.Unlock()
 	if connection.setBufferedBytes(connection.bufferedBytes + count); connection.bufferedBytes >= maxConnectionBytes {
 		close(connection.overflow)
-		connection.overflow, connection.bufferedBytes = make(chan struct{}), maxUnaryReceiveCount*pb.MaxMessageBytes
+		connection.overflow, connection.bufferedBytes = make(chan struct{}), maxReceiveCount*pb.MaxMessageBytes
 	}
 	if connection.slotTimer != nil {
 		connection.intervalBytes += count
@@ -183,7 +183,7 @@ func (connection *meteredConnection) releaseSlot() {
 }
 
 // recordMessage records that a message was decoded. It subtracts more than the framing, so that the
-// estimate recovers from the bytes of cancelled calls and of other services.
+// estimate recovers from the bytes of cancelled and refused calls.
 func (connection *meteredConnection) recordMessage(messageBytes int) {
 	connection.mutex.Lock()
 	defer connection.mutex.Unlock()
@@ -193,11 +193,15 @@ func (connection *meteredConnection) recordMessage(messageBytes int) {
 	}
 }
 
-// receiveWrite runs decode, which receives a unary WriteRequest, when its turn comes.
-func (connection *meteredConnection) receiveWrite(ctx context.Context, decode func() error) error {
+func (connection *meteredConnection) getOverflow() <-chan struct{} {
 	connection.mutex.Lock()
-	overflow := connection.overflow
-	connection.mutex.Unlock()
+	defer connection.mutex.Unlock()
+	return connection.overflow
+}
+
+// receiveUnary runs decode, which receives a unary request, when its turn comes.
+func (connection *meteredConnection) receiveUnary(ctx context.Context, decode func() error) error {
+	overflow := connection.getOverflow()
 	select {
 	case connection.unaryReceives <- struct{}{}:
 		defer func() { <-connection.unaryReceives }()
@@ -207,54 +211,6 @@ func (connection *meteredConnection) receiveWrite(ctx context.Context, decode fu
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-// newMeteredService returns the description of the KeyValue service, with unary calls that meter their connection.
-func newMeteredService() *grpc.ServiceDesc {
-	service := pb.KeyValue_ServiceDesc
-	service.Methods = slices.Clone(service.Methods)
-	for index, method := range service.Methods {
-		service.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			call := &keyValueService{server: implementation.(*keyValueService).server}
-			defer func() { call.server.releaseRequest(call.reservedBytes) }()
-			receive := func(request any) error { return call.receiveRequest(ctx, decode, request.(proto.Message)) }
-			response, err := method.Handler(call, ctx, receive, interceptor)
-			if err != nil || !call.hasLargeResponse {
-				return response, err
-			}
-			encoded, err := codec{}.Marshal(response)
-			if err != nil {
-				return nil, err
-			}
-			return getConnection(ctx).outbound.trackMessage(encoded, func() {}), nil
-		}
-	}
-	return &service
-}
-
-// receiveRequest fills a unary request. Its connection keeps its slot until the request has memory of its own.
-func (service *keyValueService) receiveRequest(ctx context.Context, receive func(any) error, request proto.Message) error {
-	server, connection := service.server, getConnection(ctx)
-	var encoded encodedMessage
-	defer func() { connection.recordMessage(len(encoded)) }()
-	decode := func() error {
-		if err := receive(&encoded); err != nil {
-			return err
-		}
-		var failure *pb.Error
-		if service.reservedBytes, failure = server.reserveMemory(request, encoded, server.getUptime()+maxBudgetWait); failure != nil {
-			server.metrics.recordRequest(getUnaryOperation(request), failure, 0)
-			return failure
-		}
-		if err := request.(generatedMessage).UnmarshalVTUnsafe(encoded); err != nil {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "request of %d bytes is malformed: %v", len(encoded), err)
-		}
-		return nil
-	}
-	if _, isWrite := request.(*pb.WriteRequest); isWrite {
-		return connection.receiveWrite(ctx, decode)
-	}
-	return decode()
 }
 
 // getUnaryOperation labels a request that is not decoded.

@@ -124,15 +124,26 @@ func (service *keyValueService) serveUnary(ctx context.Context, request *pb.Requ
 }
 
 // callOnLoop runs start on the node's loop, and waits until it calls done, once, on any goroutine.
-// If ctx ends first, the operation continues and its result is discarded.
+// If ctx ends first, the operation continues and its result is discarded. A call with a callCharge keeps
+// that charge until then, and starts no operation once its caller has gone.
 func callOnLoop[T any](ctx context.Context, server *Server, start func(done func(T, *pb.Error))) (T, error) {
 	type outcome struct {
 		value   T
 		failure *pb.Error
 	}
 	outcomes := make(chan outcome, 1)
+	charge, isCharged := ctx.Value(callChargeKey{}).(*callCharge)
+	dropReference := func() {}
+	if isCharged {
+		dropReference = charge.addReference()
+	}
 	server.loop.Post(func() {
+		if isCharged && ctx.Err() != nil {
+			dropReference()
+			return
+		}
 		start(func(value T, failure *pb.Error) {
+			dropReference()
 			outcomes <- outcome{value, failure}
 			server.loop.RequestYield()
 		})

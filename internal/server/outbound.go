@@ -2,7 +2,9 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 )
 
@@ -22,6 +24,7 @@ type trackedMessage struct {
 	byteCount  int
 	onFree     func()
 	terminator []byte
+	isReleased atomic.Bool
 }
 
 // terminatorCapacity is never written. gRPC returns no buffer of up to 1 KiB to its pool.
@@ -30,15 +33,26 @@ var terminatorCapacity [2 << 10]byte
 func (*trackedMessage) Get(int) *[]byte { panic("a tracked message provides no buffers") }
 
 func (message *trackedMessage) Put(*[]byte) {
-	message.meter.chargeBytes(-message.byteCount)
+	message.releaseCharge()
 	message.onFree()
 }
 
-// trackMessage charges message until gRPC frees the result, which calls onFree, or the connection closes.
-func (meter *outboundMeter) trackMessage(message mem.BufferSlice, onFree func()) mem.BufferSlice {
+func (message *trackedMessage) releaseCharge() {
+	if !message.isReleased.Swap(true) {
+		message.meter.chargeBytes(-message.byteCount)
+	}
+}
+
+// sendMessage charges message until gRPC frees or drops it, or the connection closes. onFree runs only if gRPC frees it.
+func (meter *outboundMeter) sendMessage(stream grpc.ServerStream, message mem.BufferSlice, onFree func()) error {
 	tracked := &trackedMessage{meter: meter, byteCount: message.Len(), onFree: onFree, terminator: terminatorCapacity[:0]}
 	meter.chargeBytes(tracked.byteCount)
-	return append(message, mem.NewBuffer(&tracked.terminator, tracked))
+	err := stream.SendMsg(append(message, mem.NewBuffer(&tracked.terminator, tracked)))
+	// gRPC drops a message without freeing it if the stream's cleanup was queued first. It cancels the context before that.
+	if stream.Context().Err() != nil {
+		tracked.releaseCharge()
+	}
+	return err
 }
 
 func (meter *outboundMeter) chargeBytes(byteCount int) {

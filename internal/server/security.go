@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -15,45 +14,6 @@ import (
 
 // certificateReloadInterval is the time between two reads of the certificate files.
 const certificateReloadInterval = 2 * time.Second
-
-// requiredLevels maps the prefix of a gRPC method or HTTP path to the level that may use it.
-// No prefix begins another, and whatever is not listed needs security.LevelAdmin.
-var requiredLevels = map[string]security.Level{
-	"/grpc.health.v1.Health/":             security.LevelAuthenticated,
-	"/grpc.reflection.":                   security.LevelAuthenticated,
-	"/tidemark.v1.KeyValue/":              security.LevelUser,
-	"/tidemark.v1.Admin/GetNodeStatus":    security.LevelMonitor,
-	"/tidemark.v1.Admin/GetClusterStatus": security.LevelMonitor,
-	"/tidemark.v1.Fleet/List":             security.LevelMonitor,
-	"/tidemark.v1.Purges/GetPurge":        security.LevelUser,
-	"/tidemark.v1.Purges/ListPurges":      security.LevelUser,
-	"/tidemark.v1.Purges/CheckPurge":      security.LevelUser,
-	"/tidemark.v1.Purges/CreateHold":      security.LevelUser,
-	"/tidemark.v1.Purges/ListHolds":       security.LevelUser,
-	"/tidemark.v1.Purges/ReleaseHold":     security.LevelUser,
-	"/tidemark.v1.Purges/ScanVersions":    security.LevelUser,
-	"/tidemark.v1.Purges/CreateSeal":      security.LevelUser,
-	"/tidemark.v1.Purges/ListSeals":       security.LevelUser,
-	"/tidemark.v1.Purges/RemoveSeal":      security.LevelUser,
-	"/tidemark.v1.Purges/GetFence":        security.LevelUser,
-	"/tidemark.v1.Purges/GetSettings":     security.LevelMonitor,
-	"/metrics":                            security.LevelMonitor,
-	"/console":                            security.LevelMonitor,
-	"/tidemark.v1.Formation/Probe":        security.LevelNode,
-	"/tidemark.v1.Formation/Join":         security.LevelNode,
-}
-
-func getRequiredLevel(method string) security.Level {
-	if method == "/" {
-		return security.LevelMonitor
-	}
-	for prefix, level := range requiredLevels {
-		if strings.HasPrefix(method, prefix) {
-			return level
-		}
-	}
-	return security.LevelAdmin
-}
 
 // openListener refuses to serve other machines without TLS, unless the operator asks for it.
 func (config *Config) openListener() (net.Listener, error) {

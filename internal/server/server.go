@@ -16,10 +16,6 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/dirlock"
@@ -77,7 +73,7 @@ type Server struct {
 	serve func(*pb.Request, func(*pb.Response))
 	// authorizer is nil if every caller may do everything.
 	authorizer   Authorizer
-	grpcServer   *grpc.Server
+	grpcServer   *guardedRegistrar
 	framedServer *framedServer
 
 	// waitingScanBudget is the part of requestBudget for scans that wait for credit. retainedInputBudget
@@ -87,6 +83,7 @@ type Server struct {
 	requestBudget, largeRequestBudget byteBudget
 	responseBudget                    responseBudget
 	inbound                           *inboundBudget
+	calls                             *callLimiter
 	unflushed                         connectionQueue
 	metrics                           *metrics
 }
@@ -144,7 +141,7 @@ func (server *Server) setBudgets(budgetBytes int64) {
 	server.requestBudget.limitBytes, server.responseBudget.limitBytes = budgetBytes, budgetBytes
 	server.largeRequestBudget.limitBytes = max(budgetBytes/2, 1)
 	server.waitingScanBudget.limitBytes, server.retainedInputBudget.limitBytes = budgetBytes/4, budgetBytes
-	server.inbound = newInboundBudget(budgetBytes)
+	server.inbound, server.calls = newInboundBudget(budgetBytes), newCallLimiter(budgetBytes/2)
 }
 
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
@@ -162,11 +159,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 	server.framedServer = server.startFramedServer(router.newListener(router.framedConnections))
 	defer server.framedServer.closeConnections() // A failed node never answers the requests that its streams wait for.
 
-	// Until the node runs, a second gRPC server serves Formation and refuses everything else.
-	startupServer := grpc.NewServer(grpc.Creds(server.newRoutedCredentials()), grpc.UnaryInterceptor(server.interceptStartup), grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
-		return status.Error(codes.Unavailable, server.describeStartup())
-	}))
-	pb.RegisterFormationServer(startupServer, &formationService{server: server})
+	startupServer := server.newStartupServer()
 	go func() { _ = startupServer.Serve(router.newListener(router.grpcConnections)) }()
 	defer startupServer.Stop()
 

@@ -122,5 +122,5 @@ func (stream *grpcStream) sendBatch(batch *responseBatch) error {
 	for index, part := range parts {
 		message[index] = mem.SliceBuffer(part)
 	}
-	return stream.messages.SendMsg(stream.connection.outbound.trackMessage(message, batch.recycle))
+	return stream.connection.outbound.sendMessage(stream.messages, message, batch.recycle)
 }

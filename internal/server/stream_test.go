@@ -35,10 +35,11 @@ func startGRPCServer(t testing.TB, budgetBytes int64, serve serveFunc, options .
 	server.identity.Store(&nodeIdentity{ClusterID: 1, NodeID: 1})
 	server.setBudgets(budgetBytes)
 	server.metrics, server.grpcServer = newMetrics(server), server.newGRPCServer()
-	server.grpcServer.RegisterService(newMeteredService(), &keyValueService{server: server})
+	pb.RegisterKeyValueServer(server.grpcServer, &keyValueService{server: server})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	go func() { _ = server.grpcServer.Serve(listener) }()
+	grpcServer := server.grpcServer
+	go func() { _ = grpcServer.Serve(listener) }()
 	t.Cleanup(server.grpcServer.Stop)
 	connection, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{})))...)
