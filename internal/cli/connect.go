@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/recipient"
 )
@@ -57,4 +59,13 @@ func (app *app) openChannels() (channels []*grpc.ClientConn, err error) {
 		channels = append(channels, channel)
 	}
 	return channels, nil
+}
+
+// addEndpoints lets the later connections of a long command outlast the nodes in --endpoints.
+func (app *app) addEndpoints(routes *pb.GetRoutesResponse) {
+	for _, node := range routes.Nodes {
+		if !slices.Contains(app.endpoints, node.Address) {
+			app.endpoints = append(app.endpoints, node.Address)
+		}
+	}
 }

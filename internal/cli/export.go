@@ -159,6 +159,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 		return err
 	}
 	export.clusterID = routes.ClusterId
+	app.addEndpoints(routes)
 	var file *os.File
 	var offset int64
 	if flags.isResumed {

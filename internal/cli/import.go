@@ -32,10 +32,12 @@ type importCounts struct {
 	ExistingCount uint64 `json:"existing_count"`
 	PurgedCount   uint64 `json:"purged_count"`
 	SkippedCount  uint64 `json:"skipped_count"`
+	// sealedCount counts the rows that a seal has refused. They fail the import at its end.
+	sealedCount uint64
 }
 
 func (counts *importCounts) getTotal() uint64 {
-	return counts.ImportedCount + counts.ExistingCount + counts.PurgedCount + counts.SkippedCount
+	return counts.ImportedCount + counts.ExistingCount + counts.PurgedCount + counts.SkippedCount + counts.sealedCount
 }
 
 // importer reads one file and writes its rows.
@@ -61,6 +63,8 @@ type importer struct {
 	// counts covers a prefix of the file's rows, all of which are done.
 	counts    importCounts
 	printTime time.Time
+	// sealedKey is that of the first row that a seal has refused.
+	sealedKey []byte
 	// failure is the first error that is not the file's.
 	failure error
 }
@@ -117,6 +121,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 			formatTime(uint64(flags.exportTimestamp)), formatTime(routes.ClockTimestamp))
 	}
 	load.clusterID, load.purges.startTimestamp = routes.ClusterId, hlc.Timestamp(routes.ClockTimestamp)
+	app.addEndpoints(routes)
 	inputError := readLines(input, load.readLine)
 	if inputError == nil && load.header != nil && load.footer == nil {
 		inputError = errors.New("the export has no footer, so it is incomplete; finish it with 'tidemark export --resume'")
@@ -145,6 +150,9 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return newInputError("%s: %w", path, inputError)
 	case inputError != nil:
 		return newInputError("%s: %w (%s before that are done, %d of them imported)", path, inputError, formatCount(doneCount, "row"), load.counts.ImportedCount)
+	case load.counts.sealedCount > 0:
+		return newExitError(exitSealed, "seals have refused %s, the first with the key %.80s; the other rows are done, %d of them imported",
+			formatCount(load.counts.sealedCount, "row"), app.formatData(load.sealedKey), load.counts.ImportedCount)
 	case load.rowCount < flags.skipCount:
 		return newInputError("--skip-rows is %d, but %s has %s", flags.skipCount, path, formatCount(load.rowCount, "row"))
 	case load.footer != nil && load.footer.RowCount != load.rowCount:
@@ -201,7 +209,7 @@ func (load *importer) readLine(text []byte) (err error) {
 	return load.failure
 }
 
-func (load *importer) readHeader(header *exportHeader) (err error) {
+func (load *importer) readHeader(header *exportHeader) error {
 	load.header = header
 	if timestamp := hlc.Timestamp(header.ReadTimestamp); header.ClusterID == load.clusterID {
 		load.purges.exportTimestamp = cmp.Or(load.purges.exportTimestamp, timestamp)
@@ -209,6 +217,7 @@ func (load *importer) readHeader(header *exportHeader) (err error) {
 		load.purges.foreignTimestamp = timestamp
 		load.app.printProgress("The export does not name this cluster. Rows that another cluster purged after the export are not recognized.")
 	}
-	load.purges.span, err = header.getSpan()
+	span, err := header.getSpan()
+	load.purges.span = &span
 	return err
 }

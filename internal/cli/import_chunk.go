@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,9 +79,12 @@ func (load *importer) sendChunk() {
 		})
 	})
 	load.waitForChunk = func() (_ importCounts, failure error) {
-		var written []client.Row
+		var written, sealed []client.Row
 		for index, result := range waitForResults() {
-			if result == nil {
+			if errors.Is(result, client.ErrSealed) {
+				sealed = append(sealed, rows[index])
+				continue
+			} else if result == nil {
 				written = append(written, client.Row{Key: rows[index].Key, Timestamp: commitTimestamps[index]})
 			}
 			failure = cmp.Or(failure, load.countResult(rows[index], result, &counts))
@@ -88,8 +92,36 @@ func (load *importer) sendChunk() {
 		if !load.flags.restoresPurged {
 			failure = cmp.Or(failure, load.journal.appendRows(written))
 		}
-		return counts, failure
+		return counts, cmp.Or(failure, load.countSealedRows(sealed, &counts))
 	}
+}
+
+// findExistingRows reports for each row whether its key exists and is to be left as it is.
+func (load *importer) findExistingRows(rows []client.Row) ([]bool, error) {
+	exists := make([]bool, len(rows))
+	if load.flags.overwritesRows {
+		return exists, nil
+	}
+	waitForResults := startCalls(rows, func(index int, done func(error)) {
+		load.cluster.GetAsync(load.ctx, rows[index].Key, client.ReadOptions{}, func(result client.GetResult, err error) {
+			exists[index] = result.Found
+			done(err)
+		})
+	})
+	return exists, cmp.Or(waitForResults()...)
+}
+
+// countSealedRows counts rows that a seal has refused before their precondition was evaluated.
+func (load *importer) countSealedRows(rows []client.Row, counts *importCounts) error {
+	exists, err := load.findExistingRows(rows)
+	for index, row := range rows {
+		if exists[index] {
+			counts.ExistingCount++
+		} else if counts.sealedCount++; load.sealedKey == nil {
+			load.sealedKey = row.Key
+		}
+	}
+	return err
 }
 
 // refreshReceipts lists the receipts, and applies the new ones to the imported rows. No chunk is in flight.
@@ -120,16 +152,11 @@ func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) 
 	}
 	// A row that exists and is not overwritten needs no decision.
 	counts.ExistingCount += uint64(len(ambiguous))
-	waitForResults := startCalls(ambiguous, func(index int, done func(error)) {
-		row := ambiguous[index]
-		load.cluster.GetAsync(load.ctx, row.Key, client.ReadOptions{}, func(result client.GetResult, err error) {
-			if err == nil && (!result.Found || load.flags.overwritesRows) {
-				err = load.purges.makeAmbiguityError(row)
-			}
-			done(err)
-		})
-	})
-	return byVerdict[notPurged], cmp.Or(waitForResults()...)
+	exists, err := load.findExistingRows(ambiguous)
+	if index := slices.Index(exists, false); err == nil && index >= 0 {
+		err = load.purges.makeAmbiguityError(ambiguous[index])
+	}
+	return byVerdict[notPurged], err
 }
 
 // countResult counts the result of a row's write, or returns the error that ends the import.
@@ -162,6 +189,7 @@ func (load *importer) finishChunk() {
 	load.counts.ImportedCount += counts.ImportedCount
 	load.counts.ExistingCount += counts.ExistingCount
 	load.counts.PurgedCount += counts.PurgedCount
+	load.counts.sealedCount += counts.sealedCount
 	if time.Since(load.printTime) >= progressInterval {
 		load.printTime = time.Now()
 		load.app.printProgress("The first %d rows are done, %d of them imported.", load.counts.getTotal(), load.counts.ImportedCount)

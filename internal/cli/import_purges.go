@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -35,7 +36,10 @@ const (
 type purgeFilter struct {
 	app    *app
 	purges pb.PurgesClient
-	span   keyspan.Span
+	// span holds every key that has been read. It is nil before the header or the first key.
+	span *keyspan.Span
+	// lowestKey and highestKey bound the keys of the rows.
+	lowestKey, highestKey []byte
 	// exportTimestamp is when the rows existed, on this cluster's timeline. It is zero if that is unknown.
 	exportTimestamp hlc.Timestamp
 	// foreignTimestamp is the time of an export by another cluster's clocks. It decides nothing, and only appears in errors.
@@ -56,11 +60,27 @@ type listedReceipts struct {
 	refreshDuration time.Duration
 }
 
-// includeKey widens the filter if key is outside the export's span, as in an edited file.
+// includeKey widens the filter to hold key. The span ends at the first byte in which two keys differ, so it
+// seldom grows, and stays within the permissions of a tenant whose keys share a prefix.
 func (filter *purgeFilter) includeKey(key []byte) {
-	if !filter.span.ContainsKey(key) {
-		filter.span, filter.receipts = keyspan.Span{}, listedReceipts{}
+	if filter.lowestKey == nil || bytes.Compare(key, filter.lowestKey) < 0 {
+		filter.lowestKey = key
 	}
+	if bytes.Compare(key, filter.highestKey) > 0 {
+		filter.highestKey = key
+	}
+	if filter.span != nil && filter.span.ContainsKey(key) {
+		return
+	}
+	lowest, highest, length := filter.lowestKey, filter.highestKey, 0
+	for length < len(lowest) && lowest[length] == highest[length] {
+		length++
+	}
+	span := keyspan.Span{Start: lowest[:min(length+1, len(lowest))], End: keyspan.GetSuccessor(highest)}
+	if length < len(highest) {
+		span.End = keyspan.FromPrefix(highest[:length+1]).End
+	}
+	filter.span, filter.receipts = &span, listedReceipts{}
 }
 
 // getComparableTimestamp returns the row's timestamp on this cluster's timeline, or zero if it has none.
@@ -117,7 +137,7 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 	receipts := &filter.receipts
 	startTime := time.Now()
 	request := &pb.ListPurgesRequest{
-		Span: pb.NewSpan(filter.span), Limit: purgePageLength, WaitForReceipts: true, CommittedAfter: uint64(filter.exportTimestamp),
+		Span: pb.NewSpan(*filter.span), Limit: purgePageLength, WaitForReceipts: true, CommittedAfter: uint64(filter.exportTimestamp),
 	}
 	var tombstones []tombstone.Tombstone
 	for page, err := range filter.app.listPurgePages(ctx, filter.purges, request) {

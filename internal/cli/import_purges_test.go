@@ -43,7 +43,7 @@ func TestImportFindsAReceiptThatIsPublishedAfterLaterOnes(t *testing.T) {
 		return []*pb.Purge{{Spans: []*pb.Span{pb.NewSpan(keyspan.FromKey([]byte(key)))}, Cutoff: commit - 1, CommitTimestamp: commit}}
 	}
 	service := &fakeReceiptService{published: makeReceipts("a", time.Hour)}
-	filter := purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}}
+	filter := purgeFilter{app: &app{timeout: time.Minute}, purges: service, span: &keyspan.Span{}, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}}
 	require.NoError(t, filter.listReceipts(t.Context()))
 	service.unpublished = makeReceipts("b", time.Minute)
 	require.NoError(t, filter.listReceipts(t.Context()))
@@ -52,7 +52,7 @@ func TestImportFindsAReceiptThatIsPublishedAfterLaterOnes(t *testing.T) {
 
 func TestImportStopsIfReceiptsExpireWhileItRuns(t *testing.T) {
 	exportTimestamp, service := hlc.FromTime(time.Now()), &fakeReceiptService{}
-	load := &importer{purges: purgeFilter{app: &app{timeout: time.Minute}, purges: service, exportTimestamp: exportTimestamp}}
+	load := &importer{purges: purgeFilter{app: &app{timeout: time.Minute}, purges: service, span: &keyspan.Span{}, exportTimestamp: exportTimestamp}}
 	require.NoError(t, load.refreshReceipts(t.Context()))
 	service.expiredThrough = exportTimestamp.Add(time.Minute)
 	require.ErrorContains(t, load.refreshReceipts(t.Context()), "receipts have expired")

@@ -66,7 +66,7 @@ func TestImportNeitherRestoresNorDropsRowsSilently(t *testing.T) {
 		source.requireExit(exitSuccess, "put", "h/1", "value")
 		purge := target.runPurgeAndWait("--prefix", "h/")
 		exported := runJSON[map[string]any](source, "export", "--prefix", "h/", filepath.Join(t.TempDir(), "export.jsonl"))
-		require.Greater(t, exported["read_timestamp"], fmt.Sprint(uint64(purge.CommitTimestamp)))
+		require.Greater(t, exported["read_timestamp"], fmt.Sprint(purge.CommitTimestamp))
 	})
 
 	t.Run("retention after the export", func(t *testing.T) {
