@@ -26,10 +26,31 @@ var levelRequirements = map[Level]string{
 // rights is the union of one user's roles.
 type rights struct {
 	level                                            Level
-	read, write, rangeDelete, allowLarge, hold, seal spanSet
+	read, write, rangeDelete, allowLarge, hold, seal spanUnion
 	// visible holds the keys whose routes the user needs.
-	visible spanSet
+	visible spanUnion
 }
+
+// addRole adds the spans of role, sorted once for all of users.
+func addRole(role *pb.Role, users ...*rights) {
+	visible := slices.Concat(role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.SealSpans)
+	for index, spans := range [...][]*pb.Span{
+		role.ReadSpans, role.WriteSpans, role.RangeDeleteSpans, role.AllowLargeSpans, role.HoldSpans, role.SealSpans, visible,
+	} {
+		if len(spans) == 0 {
+			continue
+		}
+		set := newSpanSet(spans)
+		for _, user := range users {
+			union := [...]*spanUnion{&user.read, &user.write, &user.rangeDelete, &user.allowLarge, &user.hold, &user.seal, &user.visible}[index]
+			*union = append(*union, set)
+		}
+	}
+}
+
+// maxCopyFactor bounds a policy's size relative to its roles. The spans of a role with at most that many users
+// or spans are merged for each user, so that a user of many roles needs one search. The users of any other role share its spans.
+const maxCopyFactor = 4
 
 // Policy answers authorization questions for one version of the roles. It is immutable.
 type Policy struct {
@@ -38,27 +59,34 @@ type Policy struct {
 
 // NewPolicy indexes list, which may be nil, by user.
 func NewPolicy(list *pb.RoleList) *Policy {
-	levels, unions := map[string]Level{}, map[string]*pb.Role{}
+	users, unions := map[string]*rights{}, map[string]*pb.Role{}
 	for _, role := range list.GetRoles() {
-		level := max(LevelUser, map[string]Level{MonitorRole: LevelMonitor, AdminRole: LevelAdmin}[role.Name])
+		level, spanCount := max(LevelUser, map[string]Level{MonitorRole: LevelMonitor, AdminRole: LevelAdmin}[role.Name]), 0
+		for _, spans := range getSpanLists(role) {
+			spanCount += len(*spans)
+		}
+		var sharers []*rights
 		for _, user := range role.Users {
-			if unions[user] == nil {
-				unions[user] = &pb.Role{}
+			if users[user] == nil {
+				users[user], unions[user] = &rights{}, &pb.Role{}
 			}
-			levels[user] = max(levels[user], level)
+			users[user].level = max(users[user].level, level)
+			if min(spanCount, len(role.Users)) > maxCopyFactor {
+				sharers = append(sharers, users[user])
+				continue
+			}
 			for permission, spans := range getSpanLists(unions[user]) {
 				*spans = append(*spans, *getSpanLists(role)[permission]...)
 			}
 		}
-	}
-	policy := &Policy{users: map[string]rights{}}
-	for user, union := range unions {
-		policy.users[user] = rights{
-			level: levels[user], read: newSpanSet(union.ReadSpans), write: newSpanSet(union.WriteSpans),
-			rangeDelete: newSpanSet(union.RangeDeleteSpans), allowLarge: newSpanSet(union.AllowLargeSpans), hold: newSpanSet(union.HoldSpans),
-			seal:    newSpanSet(union.SealSpans),
-			visible: newSpanSet(slices.Concat(union.ReadSpans, union.WriteSpans, union.RangeDeleteSpans, union.SealSpans)),
+		if len(sharers) > 0 {
+			addRole(role, sharers...)
 		}
+	}
+	policy := &Policy{users: make(map[string]rights, len(users)+2)}
+	for user, granted := range users {
+		addRole(unions[user], granted)
+		policy.users[user] = *granted
 	}
 	policy.users[AdminUser], policy.users[NodeUser] = rights{level: LevelAdmin}, rights{level: LevelNode}
 	return policy

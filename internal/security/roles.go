@@ -50,7 +50,11 @@ func ApplyChange(list *pb.RoleList, change *pb.ChangeRoleRequest) error {
 	}
 
 	role, isAddition := list.Roles[index], change.Action == pb.ChangeRoleRequest_ACTION_ADD
-	role.Users = slices.DeleteFunc(role.Users, func(user string) bool { return slices.Contains(change.Role.Users, user) })
+	changedUsers := slices.Sorted(slices.Values(change.Role.Users))
+	role.Users = slices.DeleteFunc(role.Users, func(user string) bool {
+		_, isChanged := slices.BinarySearch(changedUsers, user)
+		return isChanged
+	})
 	if isAddition {
 		role.Users = slices.Compact(slices.Sorted(slices.Values(append(role.Users, change.Role.Users...))))
 	}
