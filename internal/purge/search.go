@@ -1,7 +1,6 @@
 package purge
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -25,22 +24,21 @@ func (catalog *Catalog) searchReceipts(ctx context.Context, span, ids keyspan.Sp
 	return func(yield func(*pb.Purge, error) bool) {
 		for {
 			candidates, err := catalog.findCandidates(ctx, candidateSet{span: span, ids: ids, count: limit + 1}, committedAfter)
-			purges := make([]*pb.Purge, len(candidates))
-			var group errgroup.Group
-			group.SetLimit(readConcurrency)
-			for index, purgeID := range candidates {
-				group.Go(func() (err error) {
-					purges[index], err = catalog.FindByID(ctx, purgeID)
-					return err
-				})
-			}
-			if err = cmp.Or(err, group.Wait()); err != nil {
+			if err != nil {
 				yield(nil, err)
 				return
 			}
-			for _, purge := range purges {
-				if purge != nil && !yield(purge, nil) {
+			// Receipts can be large, and a page ends at maxListBytes, so only a few are read ahead.
+			for purgeIDs := range slices.Chunk(candidates, readConcurrency) {
+				purges, err := catalog.findByIDs(ctx, purgeIDs)
+				if err != nil {
+					yield(nil, err)
 					return
+				}
+				for _, purge := range purges {
+					if purge != nil && !yield(purge, nil) {
+						return
+					}
 				}
 			}
 			if len(candidates) <= limit {
@@ -49,6 +47,19 @@ func (catalog *Catalog) searchReceipts(ctx context.Context, span, ids keyspan.Sp
 			ids.End = []byte(candidates[limit])
 		}
 	}
+}
+
+// findByIDs runs FindByID for all of purgeIDs at once.
+func (catalog *Catalog) findByIDs(ctx context.Context, purgeIDs []string) ([]*pb.Purge, error) {
+	purges := make([]*pb.Purge, len(purgeIDs))
+	var group errgroup.Group
+	for index, purgeID := range purgeIDs {
+		group.Go(func() (err error) {
+			purges[index], err = catalog.FindByID(ctx, purgeID)
+			return err
+		})
+	}
+	return purges, group.Wait()
 }
 
 // candidateSet collects the count highest purge IDs in ids that have a span row which overlaps span.

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -55,4 +56,30 @@ func TestSearchFindsOldReceiptsWithoutEarlyRows(t *testing.T) {
 		request := &pb.ListPurgesRequest{Span: pb.NewSpan(makePrefixSpan("t/")), CommittedAfter: uint64(commit - 1), Limit: 1}
 		require.Len(t, cluster.listAll(request), 1)
 	}
+}
+
+func TestSearchReadsFewReceiptsBeyondItsPage(t *testing.T) {
+	const receiptCount, spanCount = 100, 16 // A receipt has 256 KiB, so 8 fill a page.
+	cluster := newTestCluster(t)
+	for range receiptCount {
+		cluster.now = cluster.now.Add(time.Second)
+		receipt := &shardpb.Receipt{CommitTimestamp: uint64(cluster.now)}
+		for index := range spanCount {
+			receipt.Spans = append(receipt.Spans, pb.NewSpan(makePrefixSpan(fmt.Sprintf("t/%08190d", index))))
+		}
+		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
+	}
+	var readBytes atomic.Int64
+	catalog := Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		response, err := cluster.ServeDirectory(ctx, request)
+		if bytes.HasPrefix(request.Scan.GetSpan().GetStart(), []byte(receiptPrefix)) {
+			readBytes.Add(int64(len(response.GetScan().GetEncodedRows())))
+		}
+		return response, err
+	}}
+	page, err := catalog.List(t.Context(), &pb.ListPurgesRequest{Span: pb.NewSpan(makePrefixSpan("t/")), Limit: maxListLength})
+	require.NoError(t, err)
+	require.NotEmpty(t, page.NextPageToken)
+	require.Greater(t, readBytes.Load(), int64(maxListBytes))
+	require.Less(t, readBytes.Load(), int64(3*maxListBytes))
 }
