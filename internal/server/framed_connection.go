@@ -204,7 +204,7 @@ func (connection *framedConnection) beginMessage() error {
 		connection.beginLargeMessage(length, &largeMessage{release: func() { inbound.sharedBuffer.release(int64(length)) }})
 	default:
 		connection.delegateWork(func() func() {
-			if inbound.acquireSlot(connection.lifetime) != nil {
+			if inbound.acquireSlot(connection.lifetime, connection.caller.Name) != nil {
 				return connection.close
 			}
 			return func() {

@@ -120,7 +120,7 @@ func TestInvalidFramedMessageClosesTheConnection(t *testing.T) {
 
 func TestLargeFramedMessageWaitsForASlot(t *testing.T) {
 	server, connect := startFramedTest(t)
-	require.NoError(t, server.inbound.acquireSlot(t.Context()))
+	require.NoError(t, server.inbound.acquireSlot(t.Context(), ""))
 	connection, err := connect()
 	require.NoError(t, err)
 	require.NoError(t, exchangeWrite(connection, 1<<20))

@@ -33,6 +33,8 @@ const (
 type inboundBudget struct {
 	// slots is a semaphore for messages of any size.
 	slots chan struct{}
+	// userTurns maps each user to a semaphore that lets one of its connections wait for slots.
+	userTurns sync.Map
 	// waiterCount is the number of connections that wait for a slot.
 	waiterCount atomic.Int64
 	// sharedBuffer holds what connections receive without a slot.
@@ -44,10 +46,19 @@ func newInboundBudget(budgetBytes int64) *inboundBudget {
 	return &inboundBudget{slots: make(chan struct{}, max(1, budgetBytes/pb.MaxMessageBytes)), sharedBuffer: byteBudget{limitBytes: budgetBytes / 2}}
 }
 
-// acquireSlot fails only if ctx ends.
-func (inbound *inboundBudget) acquireSlot(ctx context.Context) error {
+// acquireSlot fails only if ctx ends. Users take turns, so any number of one user's stalled connections delay
+// another user as much as two do.
+func (inbound *inboundBudget) acquireSlot(ctx context.Context, user string) error {
 	inbound.waiterCount.Add(1)
 	defer inbound.waiterCount.Add(-1)
+	stored, _ := inbound.userTurns.LoadOrStore(user, make(chan struct{}, 1))
+	turn := stored.(chan struct{})
+	select {
+	case turn <- struct{}{}:
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	select {
 	case inbound.slots <- struct{}{}:
 		return nil
@@ -68,6 +79,7 @@ func (inbound *inboundBudget) getUnmeteredBytes() int {
 // meteredConnection estimates the bytes that gRPC has read and not yet decoded.
 type meteredConnection struct {
 	net.Conn
+	user     string
 	inbound  *inboundBudget
 	outbound outboundMeter
 	// unaryReceives and streamReceives are semaphores of maxReceiveCount.
@@ -141,7 +153,7 @@ func (connection *meteredConnection) Read(buffer []byte) (int, error) {
 		connection.intervalBytes += count
 	} else if connection.bufferedBytes > connection.inbound.getUnmeteredBytes() {
 		connection.mutex.Unlock()
-		slotError := connection.inbound.acquireSlot(connection.lifetime)
+		slotError := connection.inbound.acquireSlot(connection.lifetime, connection.user)
 		connection.mutex.Lock()
 		if slotError == nil {
 			connection.slotTimer, connection.intervalBytes, connection.isSlotExpired = time.AfterFunc(slotInterval, connection.checkProgress), 0, false

@@ -95,7 +95,7 @@ func TestConcurrentLargeWritesAreNotAllBuffered(t *testing.T) {
 func TestConnectionsShareOneBufferWithoutASlot(t *testing.T) {
 	const connectionCount, partBytes = 32, 32 << 10
 	inbound := newInboundBudget(16 << 20)
-	require.NoError(t, inbound.acquireSlot(t.Context()))
+	require.NoError(t, inbound.acquireSlot(t.Context(), ""))
 	var readers sync.WaitGroup
 	var readBytes atomic.Int64
 	var connections []*meteredConnection

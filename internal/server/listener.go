@@ -149,7 +149,9 @@ func (server *Server) newRoutedCredentials() routedCredentials {
 func (routed routedCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	metered := newMeteredConnection(connection, routed.inbound, routed.responses)
 	if secured, isTLS := connection.(*tls.Conn); isTLS {
-		return metered, credentials.TLSInfo{State: secured.ConnectionState()}, nil
+		state := secured.ConnectionState()
+		metered.user = newCaller(&state).Name
+		return metered, credentials.TLSInfo{State: state}, nil
 	}
 	return routed.TransportCredentials.ServerHandshake(metered)
 }
