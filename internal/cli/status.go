@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 func init() {
@@ -166,6 +167,9 @@ If a missing node can return, start it instead: the shards then recover by thems
 const dataLossRisk = `RISK: nodes %v are known to have lost data. The writes and purges that only they and the missing
 nodes had logged are lost for good: rows can disappear, and purged rows can return.`
 
+const discardedShardsRisk = `RISK: the nodes that answer have lost the splits that created shards %v. Those shards are
+discarded with everything written to them since. If one of them still serves, export its rows first.`
+
 func newRecoverCommand(app *app) *cobra.Command {
 	var isConfirmed bool
 	command := &cobra.Command{
@@ -201,10 +205,17 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 		app.printProgress("No shard waits for recovery, so nothing was changed.")
 	} else {
 		var missingNodeIDs, dataLossNodeIDs []uint32
+		var discardedShardIDs []uint64
 		request := &pb.RecoverRequest{}
 		for _, shard := range waitingShards {
 			request.Permits = append(request.Permits, shard.RecoveryPermit)
 			missingNodeIDs = append(missingNodeIDs, shard.MissingNodeIds...)
+			for _, listed := range shard.RecoveryPermit.GetReplicas() { // It also has the learners, which may have become voters.
+				if listed.Incarnation == 0 {
+					missingNodeIDs = append(missingNodeIDs, uint32(identity.ReplicaID(listed.ReplicaId).GetNode()))
+				}
+			}
+			discardedShardIDs = append(discardedShardIDs, shard.DiscardedShardIds...)
 			dataLossNodeIDs = append(dataLossNodeIDs, shard.DataLossNodeIds...)
 		}
 		slices.Sort(missingNodeIDs)
@@ -212,6 +223,9 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 		app.printProgress("%s\n\nWaiting: %s. Missing nodes: %v.", recoveryRisk, formatCount(len(waitingShards), "shard"), slices.Compact(missingNodeIDs))
 		if len(dataLossNodeIDs) > 0 {
 			app.printProgress(dataLossRisk, slices.Compact(dataLossNodeIDs))
+		}
+		if len(discardedShardIDs) > 0 {
+			app.printProgress(discardedShardsRisk, discardedShardIDs)
 		}
 		if !isConfirmed {
 			if err := app.confirmAction("Recover without them?"); err != nil {
@@ -231,6 +245,8 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 	}
 	if !cluster.IsAvailable {
 		return newExitError(exitUnavailable, "%s still cannot serve", formatCount(cluster.UnavailableShardCount, "shard"))
+	} else if directory := cluster.Directory; !directory.IsAvailable && (directory.NeedsRecovery || len(directory.MissingNodeIds) > 0) {
+		return newExitError(exitUnavailable, "the directory still cannot serve")
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 func init() { registerCommand(groupOps, newVerifyCommand) }
@@ -24,7 +25,7 @@ type verifyReport struct {
 	ShardCount    int    `json:"shard_count"`
 	ReplicaCount  int    `json:"replica_count"`
 	RowCount      uint64 `json:"row_count"`
-	// MismatchCount counts shards, and UnreadCount replicas.
+	// MismatchCount counts shards, and UnreadCount replicas. Only these counts include the directory.
 	MismatchCount int `json:"mismatch_count"`
 	UnreadCount   int `json:"unread_count"`
 	// Problems lists the unread replicas, and every replica of a shard whose replicas differ.
@@ -46,10 +47,11 @@ func newVerifyCommand(app *app) *cobra.Command {
 		Use:   "verify [SPAN]",
 		Short: "Compare all replicas by their rows at one timestamp",
 		Long: "Compare all replicas by their rows at one timestamp. Each replica reads all of its rows.\n" +
+			"Without a span, the replicas of the directory are compared too, at their latest timestamp.\n" +
 			"The exit code is 7 if replicas differ, and 3 if one could not be read.\n\n" + spanHelp,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			request := &pb.VerifyRequest{ReadTimestamp: uint64(timestamp)}
+			request := &pb.VerifyRequest{ReadTimestamp: uint64(timestamp), IncludeDirectory: spans.isEmpty()}
 			if !spans.isEmpty() {
 				span, err := spans.getSpan(app)
 				if err != nil {
@@ -111,21 +113,24 @@ func (app *app) verifyReplicas(ctx context.Context, request *pb.VerifyRequest) (
 
 func (report *verifyReport) addShard(shard *pb.ShardVerification) {
 	var first *pb.ReplicaDigest
-	isMismatch := false
+	isMismatch, replicaCount := false, 0
 	for _, replica := range shard.Replicas {
 		if replica.Error != nil {
 			report.UnreadCount++
 			continue
 		}
-		report.ReplicaCount++
+		replicaCount++
 		if first == nil {
 			first = replica
 		}
 		isMismatch = isMismatch || !bytes.Equal(first.Hash, replica.Hash) || first.RowCount != replica.RowCount
 	}
-	report.ReadTimestamp = shard.ReadTimestamp
-	report.ShardCount++
-	report.RowCount += first.GetRowCount()
+	if identity.ShardID(shard.ShardId) != identity.DirectoryShardID {
+		report.ReadTimestamp = shard.ReadTimestamp
+		report.ShardCount++
+		report.ReplicaCount += replicaCount
+		report.RowCount += first.GetRowCount()
+	}
 	if isMismatch {
 		report.MismatchCount++
 	}

@@ -75,7 +75,16 @@ func (coordinator *Coordinator) getClusterTime() hlc.Timestamp {
 // FindHighestTimestamp returns a timestamp at or above every write that was committed in span. It is
 // no cutoff: it may also cover later writes.
 func (coordinator *Coordinator) FindHighestTimestamp(span keyspan.Span, done func(hlc.Timestamp, *pb.Error)) {
-	call := &cutoffCall{job: &job{coordinator: coordinator}, spans: spanSet{span}}
+	coordinator.findHighestTimestamp(span, false, done)
+}
+
+// FindHighestDirectoryTimestamp is FindHighestTimestamp for the directory shard.
+func (coordinator *Coordinator) FindHighestDirectoryTimestamp(done func(hlc.Timestamp, *pb.Error)) {
+	coordinator.findHighestTimestamp(keyspan.Span{}, true, done)
+}
+
+func (coordinator *Coordinator) findHighestTimestamp(span keyspan.Span, isDirectory bool, done func(hlc.Timestamp, *pb.Error)) {
+	call := &cutoffCall{job: &job{coordinator: coordinator, isDirectory: isDirectory}, spans: spanSet{span}}
 	timer := coordinator.options.Loop.Schedule(requestTimeout, func() {
 		done(0, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no timestamp was found within %v: %s", requestTimeout, call.cancelPolls()))
 	})

@@ -48,9 +48,9 @@ type Config struct {
 	Budgets     *store.Budgets
 	// SnapshotBytesPerSecond replaces that budget, unless it is zero.
 	SnapshotBytesPerSecond int64
-	// History, ErasureDeadline and RecoveryTimeout are described in store.Options.
+	// History and ErasureDeadline are described in store.Options.
 	History, ErasureDeadline, RecoveryTimeout time.Duration
-	Tuning                                    directory.Tuning
+	Tuning                   directory.Tuning
 
 	Loop      env.Loop
 	Executor  env.Executor
@@ -135,7 +135,7 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
 		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
-		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
+		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Witness: config.Witness, Random: config.Random, Logger: config.Logger,
 		Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes, OnFailure: config.OnFailure,

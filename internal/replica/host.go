@@ -89,10 +89,6 @@ type HostOptions struct {
 	MaxReadResultBytes int64
 	// MaxLogBytes is the size of the log from which lagging followers refuse entries.
 	MaxLogBytes int64
-	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero, the default, means forever.
-	// Setting it spares the operator's permit after a power loss, but loses writes if a remaining voter has an old
-	// disk, so it suits only clusters whose disks are never restored. See journal/rejoin.md.
-	RecoveryTimeout time.Duration
 }
 
 // Stats counts events since the process started.

@@ -27,7 +27,7 @@ const (
 	// KindProbe is a rejoin.Probe. Index is that of the sender's admission, and Timestamp that of its last Rejoin.
 	// Round is KnownRejoin.
 	KindProbe
-	// KindProbeReply is a rejoin.ProbeReply, with the sender's Term, and the Index and LogTerm of its
+	// KindProbeReply is a rejoin.ProbeReply, with the sender's Term and Generation, and the Index and LogTerm of its
 	// last entry. Timestamp is that of its last Rejoin, and Payload a shardpb.Membership.
 	KindProbeReply
 	// KindAdmission is a rejoin.Admission with Term, Index and Timestamp. The leader believes the receiver to

@@ -21,8 +21,6 @@ type rejoinDriver struct {
 	replica *Replica
 	rejoin.Machine
 	nextProbeTime time.Duration
-	// waitStartTime is when the replica started, or stopped being Current.
-	waitStartTime time.Duration
 	// nextRecoveryTime leaves a recovery election time to finish before this replica starts another. It still applies once
 	// the replica is Current, because its peers may nominate it from probe replies that precede the victory.
 	// Each tick extends it to the current timeout from recoveryStartTime: the first slow sync may be the election's own.
@@ -73,7 +71,7 @@ func (driver *rejoinDriver) storeHardState() {
 
 func (driver *rejoinDriver) startRejoin(machine rejoin.Machine) {
 	now := driver.replica.host.Loop.GetMonotonicTime()
-	*driver = rejoinDriver{replica: driver.replica, Machine: machine, waitStartTime: now}
+	*driver = rejoinDriver{replica: driver.replica, Machine: machine}
 	// A snapshot can hold a Rejoin that the incarnation has not seen.
 	driver.checkRejoin(rejoin.FindRejoin(driver.replica.state.Rejoins, driver.replica.id), 0)
 	if driver.getStoredRejoinRecord() != driver.getRejoinRecord() {
@@ -91,9 +89,9 @@ func (driver *rejoinDriver) tickRejoin(now time.Duration) {
 	if now < driver.nextRecoveryTime {
 		driver.extendRecovery()
 	}
-	if timeout := replica.host.RecoveryTimeout; now >= driver.nextProbeTime {
+	if now >= driver.nextProbeTime {
 		driver.nextProbeTime = now + probeInterval
-		driver.stepRejoin(rejoin.ProbeTimer{ExcludesMissingVoters: timeout > 0 && now-driver.waitStartTime >= timeout})
+		driver.stepRejoin(rejoin.ProbeTimer{})
 	}
 }
 
@@ -115,11 +113,11 @@ func (driver *rejoinDriver) stepRejoin(event rejoin.Event) {
 		replica.host.Listener.OnStorageError(replica, err)
 		return
 	}
-	incarnation, wasCurrent := driver.GetIncarnation(), driver.IsCurrent()
+	incarnation := driver.GetIncarnation()
 	actions := driver.Step(view, event)
 	replica.checkGrant()
 	if driver.GetIncarnation() != incarnation {
-		driver.startRecoveryTimers(wasCurrent)
+		driver.startRecoveryTimers()
 	}
 	for _, action := range actions {
 		if !replica.isClosed {

@@ -38,6 +38,7 @@ func (driver *rejoinDriver) sendRejoinMessage(to identity.ReplicaID, event rejoi
 		replica.sendMessage(to, &Message{
 			Kind: KindProbeReply, senderIncarnation: status.Incarnation, receiverIncarnation: event.Receiver, Term: status.Term,
 			Index: status.LastEntry.Index, LogTerm: status.LastEntry.Term, Timestamp: status.Record.RejoinTimestamp, Payload: payload,
+			Generation: status.Generation,
 		})
 	case rejoin.Admission:
 		follower := replica.leadership.findFollower(to)
@@ -82,7 +83,7 @@ func (driver *rejoinDriver) handleProbeReply(message *Message) {
 		ID: message.From, Incarnation: message.senderIncarnation, Record: message.getRejoinRecord(),
 		IsCurrent: message.hasFlag(flagVerified), IsLeader: message.hasFlag(flagLeader), HasLostData: message.hasFlag(flagDataLoss),
 		Term: message.Term, LastEntry: rejoin.Position{Term: message.LogTerm, Index: message.Index},
-		LoggedDescriptor: membership.Shard, LoggedRejoins: shard.Rejoins(membership.Rejoins),
+		LoggedDescriptor: membership.Shard, LoggedRejoins: shard.Rejoins(membership.Rejoins), Generation: message.Generation,
 	}})
 }
 

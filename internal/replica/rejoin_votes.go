@@ -11,12 +11,9 @@ import (
 const recoveryElectionTimeout = time.Second
 
 // startRecoveryTimers follows this replica's vote in a recovery election.
-func (driver *rejoinDriver) startRecoveryTimers(wasCurrent bool) {
+func (driver *rejoinDriver) startRecoveryTimers() {
 	replica := driver.replica
 	now := replica.host.Loop.GetMonotonicTime()
-	if wasCurrent {
-		driver.waitStartTime = now
-	}
 	driver.nextProbeTime = now + probeInterval
 	replica.election.recoveryCount++
 	driver.postponeRecovery()

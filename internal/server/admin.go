@@ -212,6 +212,7 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 func (server *Server) describeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.isStopping.Load() && server.node.Directory.CheckReadiness() == nil}
 	status.LeadRestriction = strings.Join(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID).ListNames(), ", ")
+	status.GivenUpWrites = server.node.Store.ListGivenUpWrites()
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount

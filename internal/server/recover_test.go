@@ -23,6 +23,7 @@ func TestPermitListsTheReplicasAsTheStatusShowsThem(t *testing.T) {
 		{ReplicaId: descriptor.Replicas[0].Id, Incarnation: 11},
 		{ReplicaId: descriptor.Replicas[1].Id, Incarnation: 12, HasLostData: true},
 		{ReplicaId: descriptor.Replicas[2].Id},
+		{ReplicaId: descriptor.Replicas[3].Id}, // The learner may have become a voter.
 	}}
 	require.EqualExportedValues(t, expected, summarizeCluster(nodes, nil, true).Shards[0].RecoveryPermit)
 }

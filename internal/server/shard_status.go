@@ -56,6 +56,9 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 			route = &pb.Route{Shard: &pb.ShardDescriptor{Start: segment.Span.Start, End: segment.Span.End}}
 		}
 		shard := summarize(route)
+		if shard.NeedsRecovery {
+			shard.DiscardedShardIds = listDiscardedShards(route.Shard, reports[route.Shard.GetShardID()], routes)
+		}
 		cluster.ShardCount++
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
 		if !shard.IsAvailable {
@@ -72,7 +75,28 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
 	cluster.Warnings = listLayoutWarnings(nodes, routes.List(keyspan.Span{}))
+	for _, node := range nodes {
+		for _, report := range node.GivenUpWrites {
+			cluster.Warnings = append(cluster.Warnings, fmt.Sprintf("node %d: %s", node.NodeId, report))
+		}
+	}
 	return cluster
+}
+
+// listDiscardedShards returns the other shards that start in the span of every voter of descriptor that gave a report.
+func listDiscardedShards(descriptor *pb.ShardDescriptor, reports shardReports, routes *routing.Cache) (ids []uint64) {
+	var span keyspan.Span
+	for node, report := range reports {
+		if descriptor.FindReplica(node).IsVoter() {
+			span = span.Intersect(report.Route.Shard.GetKeySpan())
+		}
+	}
+	for _, route := range routes.List(span) {
+		if route.Shard.Id != descriptor.Id && span.ContainsKey(route.Shard.Start) && !slices.Contains(ids, route.Shard.Id) {
+			ids = append(ids, route.Shard.Id)
+		}
+	}
+	return ids
 }
 
 func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount int) *pb.ShardStatus {

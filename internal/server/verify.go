@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -37,6 +38,7 @@ type verification struct {
 	server        *Server
 	startTime     time.Time
 	readTimestamp uint64
+	isDirectory   bool
 	// mutex serializes stream.Send.
 	mutex  sync.Mutex
 	stream grpc.ServerStreamingServer[pb.ShardVerification]
@@ -74,14 +76,42 @@ func (service *adminService) Verify(request *pb.VerifyRequest, stream grpc.Serve
 	if groupError := group.Wait(); groupError != nil {
 		return groupError
 	}
-	return err
+	if err != nil || !request.IncludeDirectory {
+		return err
+	}
+	return (&verification{server: server, startTime: time.Now(), isDirectory: true, stream: stream}).verifyDirectory(stream.Context())
+}
+
+// verifyDirectory reports the failure to find a timestamp as that of each voter.
+func (job *verification) verifyDirectory(ctx context.Context) error {
+	highest, err := callOnLoop(ctx, job.server, job.server.node.Coordinator.FindHighestDirectoryTimestamp)
+	job.readTimestamp = uint64(highest)
+	return job.forEachShard(ctx, keyspan.Span{}, func(route *pb.Route, span keyspan.Span) error {
+		if err == nil {
+			return job.verifyShard(ctx, route, span, time.Time{})
+		}
+		result := &pb.ShardVerification{ShardId: route.Shard.Id, Span: pb.NewSpan(span)}
+		for _, voter := range placement.GetVoters(route.Shard) {
+			result.Replicas = append(result.Replicas,
+				&pb.ReplicaDigest{NodeId: uint32(voter), Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)})
+		}
+		return job.stream.Send(result)
+	})
+}
+
+// getRoutes returns the routes of the directory shard, or those of the data shards.
+func (server *Server) getRoutes(isDirectory bool) *routing.Cache {
+	if isDirectory {
+		return server.node.DirectoryRoutes
+	}
+	return server.node.Routes
 }
 
 // forEachShard visits consecutive parts that together make up span.
 func (job *verification) forEachShard(ctx context.Context, span keyspan.Span, visit func(*pb.Route, keyspan.Span) error) error {
 	for {
 		segment, err := callOnLoop(ctx, job.server, func(done func(routing.Segment, *pb.Error)) {
-			done(job.server.node.Routes.FindEdge(span, false), nil)
+			done(job.server.getRoutes(job.isDirectory).FindEdge(span, false), nil)
 		})
 		if err != nil {
 			return err
@@ -143,7 +173,7 @@ func (server *Server) collectDigests(ctx context.Context, descriptor *pb.ShardDe
 			if err != nil {
 				digest = &pb.ReplicaDigest{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
 			}
-			server.node.Routes.UpdateAll(digest.Error.GetRoutes())
+			server.getRoutes(descriptor.GetShardID() == identity.DirectoryShardID).UpdateAll(digest.Error.GetRoutes())
 			digest.NodeId, digests[index] = uint32(nodeID), digest
 			if remainingCount--; remainingCount == 0 {
 				done(digests)

@@ -31,10 +31,10 @@ type parameters struct {
 	machineCount, shardCount, keyCount int
 	budgets                            store.Budgets
 	historyDuration, erasureDeadline   time.Duration
-	// recoveryTimeout is set only if no disk is damaged, because it is unsafe otherwise.
-	recoveryTimeout time.Duration
-	repairDelay     time.Duration
-	isBalancing     bool
+	// recoversDuringFaults is set only if no disk is damaged, because `tidemark recover` is unsafe otherwise.
+	recoversDuringFaults bool
+	repairDelay          time.Duration
+	isBalancing          bool
 	// clockResolution above a nanosecond makes different leaders choose equal timestamps.
 	clockResolution time.Duration
 	// clockSkew bounds the permanent offset of each machine's clock.
@@ -128,7 +128,7 @@ func drawParameters(random *rand.Rand, options Options) parameters {
 		drawn.faults = options.Faults
 	}
 	if !drawn.damagesFinalDisks && !drawn.repeatsRecovery && !slices.ContainsFunc(drawn.faults, Fault.damagesDisk) {
-		drawn.recoveryTimeout = drawElement(random, 0, 0, 100*time.Millisecond)
+		drawn.recoversDuringFaults = drawElement(random, false, false, true)
 	}
 	return drawn
 }

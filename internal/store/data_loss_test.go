@@ -167,16 +167,21 @@ func TestTwoDamagedDisksAreRebuiltWithoutOperator(t *testing.T) {
 	}
 }
 
-func TestRecoveryTimeoutDoesNotCountVoterThatLostData(t *testing.T) {
+func TestPermitDoesNotCountVoterWhoseLossItDoesNotAccept(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	holders := cluster.acknowledgeOnThreeNodes()
 	corruptFiles(".log")(holders[0])
 	for _, node := range cluster.nodes {
 		if !slices.Contains(holders[1:], node) {
 			cluster.startNode(node)
-			node.store.host.RecoveryTimeout = time.Second
 		}
 	}
+	cluster.world.RunFor(time.Second)
+	permit := cluster.makePermit(testShardID)
+	for _, listed := range permit.Replicas {
+		listed.HasLostData = false
+	}
+	cluster.sendPermit(permit)
 	cluster.world.RunFor(10 * time.Second)
 	require.Nil(t, cluster.findLeader(testShardID))
 	cluster.startNode(holders[1])

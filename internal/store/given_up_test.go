@@ -2,17 +2,22 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
-// recoverWithout lets the first three nodes and absent commit what write does, restores the disks of those three,
-// and recovers the shard with the node that missed it. absent is isolated, but still runs.
-func (cluster *testCluster) recoverWithout(write func()) (absent *testNode, recovered []*testNode) {
+// permitRecoveryWithout lets the first three nodes and absent commit what write does, restores the disks of those three,
+// and permits a recovery with the node that missed it. absent is isolated, but still runs.
+func (cluster *testCluster) permitRecoveryWithout(write func()) (absent *testNode, recovered []*testNode) {
 	lagging, followers := cluster.waitForLeader(), cluster.listFollowers()
 	copies, absent := cluster.copyDisks(), followers[3]
 	lagging.cutPower()
@@ -23,6 +28,11 @@ func (cluster *testCluster) recoverWithout(write func()) (absent *testNode, reco
 	cluster.restoreDisks(copies, recovered...)
 	cluster.world.RunFor(2 * time.Second)
 	cluster.sendPermit(cluster.makePermitOf(testShardID, recovered))
+	return absent, recovered
+}
+
+func (cluster *testCluster) recoverWithout(write func()) (absent *testNode, recovered []*testNode) {
+	absent, recovered = cluster.permitRecoveryWithout(write)
 	cluster.waitUntil("the recovery", 5*time.Second, recovered[0].isVerified)
 	return absent, recovered
 }
@@ -105,6 +115,47 @@ func TestGivenUpSplitDoesNotReplaceTheRecoveredShard(t *testing.T) {
 	}
 }
 
+// The absent replica returns after each replica message of the recovery in turn, alone or while its candidate crashes.
+// Either history may continue, but every replica must have the same one.
+func TestReplicaReturnsAtEveryStepOfARecovery(t *testing.T) {
+	t.Parallel()
+	for _, hasCrash := range []bool{false, true} {
+		for stepCount, isRecovered := 0, false; !isRecovered; stepCount++ {
+			cluster := startTestCluster(t, 5)
+			absent, recovered := cluster.permitRecoveryWithout(func() {
+				cluster.putRows("given-up", 5)
+				cluster.splitShard("m", testShardID+1)
+			})
+			var candidate *testNode
+			messageCount := 0
+			cluster.filterReplicaMessages(func(from, to *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
+				if candidate == nil && message.Raft.Type == raft.Vote && message.Raft.IsForced {
+					candidate = from
+				}
+				if candidate != nil && from != absent && to != absent {
+					messageCount++
+				}
+				return 0, true
+			})
+			cluster.world.RunUntil(func() bool { return messageCount > stepCount }, 5*time.Second)
+			isRecovered = !slices.ContainsFunc(recovered, func(node *testNode) bool { return !node.isVerified() })
+			cluster.world.SetFilter(nil)
+			cluster.connectGroups(cluster.nodes)
+			if hasCrash {
+				candidate.cutPower()
+				cluster.startNode(candidate)
+			}
+			cluster.world.RunFor(5 * time.Second)
+			t.Logf("crash %t, step %d", hasCrash, stepCount)
+			cluster.putRows("later", 3)
+			timestamp := cluster.putRows("split-off", 3)
+			cluster.requireRowsOnEveryNode("later", 3, timestamp, "value")
+			cluster.requireRowsOnEveryNode("split-off", 3, timestamp, "value")
+			cluster.requireRowsOnEveryNode("given-up", 5, timestamp, cluster.get("given-up0"))
+		}
+	}
+}
+
 func TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	cluster.restartThreeAfterPowerLoss()
@@ -120,4 +171,23 @@ func TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots(t *testing
 		require.Zero(t, node.store.GetStats().InstalledSnapshots)
 		require.Empty(t, node.store.ListGivenUpWrites())
 	}
+}
+
+// The three voters that answer look the same whether or not one of them has an old disk.
+func TestRecoveryWithAnOldDiskKeepsAnAcknowledgedWrite(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	copies := cluster.copyDisks()
+	leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+	cluster.connectGroups([]*testNode{leader, followers[0], followers[1]})
+	cluster.put("first", "acknowledged")
+	leader.cutPower()
+	followers[0].cutPower()
+	cluster.restoreDisks(copies, followers[1:]...)
+	cluster.connectGroups(cluster.nodes)
+	cluster.requireNoLeader(testShardID)
+	cluster.sendPermit(cluster.makePermit(testShardID))
+	assert.Equal(knownbug.ExpectFailure(t, "known-recover-old-disk"), "acknowledged", cluster.get("first"))
+
+	cluster.startNode(leader)
+	cluster.waitUntil("a report of the loss", 5*time.Second, func() bool { return len(leader.store.ListGivenUpWrites()) == 1 })
 }

@@ -47,8 +47,6 @@ type Options struct {
 	History time.Duration
 	// ErasureDeadline is how long they may stay on disk. It exceeds History.
 	ErasureDeadline time.Duration
-	// RecoveryTimeout is how long a recovery election waits for missing voters. Zero means forever.
-	RecoveryTimeout time.Duration
 
 	Loop      env.Loop
 	Executor  env.Executor
@@ -159,7 +157,7 @@ func Open(options Options) (*Store, error) {
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
 		Transport: options.Transport, Liveness: options.Liveness, Random: options.Random, Logger: options.Logger, Listener: listener{store},
 		MaxReadResultBytes: options.Budgets.ReadResultBytes,
-		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes, RecoveryTimeout: options.RecoveryTimeout,
+		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
 	})
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())

@@ -11,11 +11,7 @@ import (
 type Event interface{ isEvent() }
 
 // ProbeTimer ends a round of probes and starts the next. The host repeats it until the replica is Current.
-type ProbeTimer struct {
-	// ExcludesMissingVoters lets a recovery election proceed without the voters that did not reply. That
-	// can lose writes if another voter has an old disk. It accepts no known loss.
-	ExcludesMissingVoters bool
-}
+type ProbeTimer struct{}
 
 // Probe asks for a ProbeReply, and asks a leader for an Admission.
 type Probe struct {
@@ -39,6 +35,8 @@ type Status struct {
 	LastEntry                        Position
 	LoggedDescriptor                 *pb.ShardDescriptor
 	LoggedRejoins                    Rejoins
+	// Generation is that of the applied descriptor.
+	Generation uint64
 }
 
 // ProbeReply answers a Probe of the incarnation Receiver.

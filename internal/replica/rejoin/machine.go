@@ -140,7 +140,7 @@ func (machine *Machine) IsCurrentAfterSplit(generation uint64) bool {
 func (machine *Machine) Step(view *View, event Event) []Action {
 	switch event := event.(type) {
 	case ProbeTimer:
-		return machine.handleProbeTimer(view, event)
+		return machine.handleProbeTimer(view)
 	case Probe:
 		return machine.handleProbe(view, event)
 	case ProbeReply:

@@ -326,7 +326,11 @@ func (host host) finishProbeRound(peers replicaSet) {
 			host.stepMachine(machine.Step(&view, probe)[0].(Send).Message)
 		}
 	}
-	send := host.stepMachine(ProbeTimer{ExcludesMissingVoters: model.hasRecoveryTimeout || model.lacksRule(recoveryNeedsEveryVoter)})
+	if model.permitsEveryRound || model.lacksRule(recoveryNeedsEveryVoter) {
+		host.permitRound()
+		defer func() { host.machine.permit = nil }()
+	}
+	send := host.stepMachine(ProbeTimer{})
 	nomination, isNomination := send.Message.(Nomination)
 	if remaining := &host.state.remaining; isNomination && nomination.HighestTerm < model.maxTerm &&
 		remaining.nominations > 0 && remaining.campaigns > 0 {
@@ -339,6 +343,21 @@ func (host host) finishProbeRound(peers replicaSet) {
 			candidate.receiveMessage(&sent)
 		}
 	}
+}
+
+// permitRound excludes the replicas that have not replied in this round, and accepts no loss.
+func (host host) permitRound() {
+	var participants []Participant
+	for _, member := range host.applied.descriptor.Replicas {
+		participant := Participant{ID: member.GetReplicaID()}
+		if participant.ID == host.machine.id {
+			participant.Incarnation = host.machine.incarnation
+		} else if status := findStatus(host.machine.statuses, participant.ID); status != nil {
+			participant.Incarnation = status.Incarnation
+		}
+		participants = append(participants, participant)
+	}
+	host.stepMachine(Permit{participants})
 }
 
 // restartOn starts a new incarnation on contents.

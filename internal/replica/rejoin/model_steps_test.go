@@ -56,8 +56,9 @@ type bounds struct {
 	// dropsStaleMessages assumes what the other bounds check: a message for an ended incarnation has no effect.
 	dropsStaleMessages bool
 	// damagesMajority lifts the fault model's limit on the unrepaired disks.
-	damagesMajority    bool
-	hasRecoveryTimeout bool
+	damagesMajority bool
+	// permitsEveryRound lets a recovery election proceed without the voters that have not replied.
+	permitsEveryRound bool
 }
 
 // stepVisitor explores the state after one replica performs a step. description may format operand.

@@ -47,18 +47,24 @@ func (machine *Machine) handlePermit(permit Permit) {
 
 // isPermitted reports whether every voter is excluded by the permit, or has replied with the listed incarnation.
 // The latter must be a quorum by themselves: the operator has not checked the disk of a voter that returns.
-func (machine *Machine) isPermitted(voters *pb.ShardDescriptor, statuses []Status) bool {
-	// A listed voter that joined after all of these may hold commits that they lack, so they first catch up with it.
-	if slices.ContainsFunc(machine.permit, func(listed Participant) bool {
-		return listed.Incarnation != 0 && !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
-			return member.IsVoter() && member.GetReplicaID() >= listed.ID
-		})
-	}) {
-		return false
-	}
+func (machine *Machine) isPermitted(view *View, statuses []Status) bool {
+	voters := view.Voters
 	isAsListed := func(id identity.ReplicaID) bool {
 		listed, status := findParticipant(machine.permit, id), findStatus(statuses, id)
 		return listed != nil && status != nil && status.Incarnation == listed.Incarnation
+	}
+	// A replica that joined after all of these voters may be a voter with commits that they lack. It must reply, and they
+	// first catch up with a later configuration that it has applied, or whose successor it has logged.
+	isAhead := func(status Status) bool {
+		return status.Generation > view.Generation || !isVoter(voters, status.ID) && isVoter(status.LoggedDescriptor, status.ID) &&
+			status.LoggedDescriptor.Generation > view.Generation+1
+	}
+	if slices.ContainsFunc(statuses, isAhead) || slices.ContainsFunc(machine.permit, func(listed Participant) bool {
+		hasLeft := listed.ID.GetSequence() < voters.NextReplicaSequence && voters.FindReplica(listed.ID.GetNode()).GetReplicaID() != listed.ID
+		return listed.Incarnation != 0 && !hasLeft && !isAsListed(listed.ID) &&
+			!slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool { return member.IsVoter() && member.GetReplicaID() >= listed.ID })
+	}) {
+		return false
 	}
 	return voters.HasQuorum(isAsListed) && !slices.ContainsFunc(voters.Replicas, func(member *pb.ReplicaDescriptor) bool {
 		listed := findParticipant(machine.permit, member.GetReplicaID())
@@ -68,7 +74,7 @@ func (machine *Machine) isPermitted(voters *pb.ShardDescriptor, statuses []Statu
 
 // nominateCandidate asks the voter with the most recent log to start a recovery election among statuses.
 // A voter that the permit excludes takes part if it has returned.
-func (machine *Machine) nominateCandidate(view *View, statuses []Status, excludesMissingVoters bool) []Action {
+func (machine *Machine) nominateCandidate(view *View, statuses []Status) []Action {
 	var nomination Nomination
 	for _, status := range statuses {
 		if status.IsLeader {
@@ -77,10 +83,10 @@ func (machine *Machine) nominateCandidate(view *View, statuses []Status, exclude
 		nomination.HighestTerm = max(nomination.HighestTerm, status.Term)
 	}
 	var best *Status
-	isPermitted := machine.isPermitted(view.Voters, statuses)
+	isPermitted := machine.isPermitted(view, statuses)
 	for _, member := range view.Voters.Replicas {
 		participant, status := Participant{ID: member.GetReplicaID()}, findStatus(statuses, member.GetReplicaID())
-		if !member.IsVoter() || status == nil && !isPermitted && !excludesMissingVoters {
+		if !member.IsVoter() || status == nil && !isPermitted {
 			continue
 		}
 		if status != nil {

@@ -8,27 +8,23 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// MakePermit returns the permit for a shard whose replicas gave reports. It lists every voter that one of them
-// knows, as missing unless it gave a report.
+// MakePermit returns the permit for a shard whose replicas gave reports. It lists every replica that one of them
+// knows, as missing unless it gave a report. A learner may have become a voter since their state.
 func MakePermit(shardID identity.ShardID, reports map[identity.NodeID]*pb.ReplicaStatus) *pb.RecoveryPermit {
 	replicas := map[uint64]*pb.RecoveryReplica{}
-	isVoter := map[uint64]bool{}
 	for node, report := range reports {
 		for _, member := range report.Route.GetShard().GetReplicas() {
-			if member.IsVoter() {
-				isVoter[member.Id] = true
-			}
 			if member.GetNode() == node {
 				replicas[member.Id] = &pb.RecoveryReplica{
 					ReplicaId: member.Id, Incarnation: report.Incarnation, HasLostData: report.HasLostData,
 				}
-			} else if member.IsVoter() && replicas[member.Id] == nil {
+			} else if replicas[member.Id] == nil {
 				replicas[member.Id] = &pb.RecoveryReplica{ReplicaId: member.Id}
 			}
 		}
 	}
 	permit := &pb.RecoveryPermit{ShardId: uint64(shardID)}
-	for _, id := range slices.Sorted(maps.Keys(isVoter)) {
+	for _, id := range slices.Sorted(maps.Keys(replicas)) {
 		permit.Replicas = append(permit.Replicas, replicas[id])
 	}
 	return permit

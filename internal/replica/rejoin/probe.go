@@ -21,10 +21,11 @@ func (machine *Machine) makeStatus(view *View) Status {
 		ID: machine.id, Incarnation: machine.incarnation, Record: machine.GetRecord(view.AppliedRejoinTimestamp),
 		IsCurrent: machine.isCurrent, IsLeader: view.Leader == machine.id, HasLostData: view.HasLostData,
 		Term: view.Term, LastEntry: view.LastEntry, LoggedDescriptor: view.LoggedDescriptor, LoggedRejoins: view.LoggedRejoins,
+		Generation: view.Generation,
 	}
 }
 
-func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions []Action) {
+func (machine *Machine) handleProbeTimer(view *View) (actions []Action) {
 	if machine.isCurrent {
 		return nil
 	}
@@ -33,7 +34,7 @@ func (machine *Machine) handleProbeTimer(view *View, timer ProbeTimer) (actions 
 	if view.Leader != 0 && view.Leader != machine.id && (leader == nil || !leader.IsLeader) {
 		actions = append(actions, ForgetLeader{})
 	}
-	if actions = append(actions, machine.evaluateStatuses(view, timer.ExcludesMissingVoters)...); machine.isCurrent {
+	if actions = append(actions, machine.evaluateStatuses(view)...); machine.isCurrent {
 		return actions
 	}
 	machine.statuses = nil
@@ -73,13 +74,13 @@ func (machine *Machine) handleProbeReply(view *View, reply ProbeReply) []Action 
 		machine.leaderRejoin, machine.hasLeaderReply = reply.Status.LoggedRejoins.GetTimestamp(machine.id), true
 	}
 	if len(machine.statuses) == len(view.Voters.Replicas)-1 {
-		return machine.evaluateStatuses(view, false)
+		return machine.evaluateStatuses(view)
 	}
 	return nil
 }
 
 // evaluateStatuses acts if too few voters are Current to elect a leader that could admit this replica.
-func (machine *Machine) evaluateStatuses(view *View, excludesMissingVoters bool) (actions []Action) {
+func (machine *Machine) evaluateStatuses(view *View) (actions []Action) {
 	statuses := append(slices.Clip(machine.statuses), machine.makeStatus(view))
 	if view.Voters.HasQuorum(func(id identity.ReplicaID) bool {
 		status := findStatus(statuses, id)
@@ -93,7 +94,7 @@ func (machine *Machine) evaluateStatuses(view *View, excludesMissingVoters bool)
 	}
 	switch generation, hasQuorum := findIntactQuorum(view, statuses); {
 	case !hasQuorum:
-		return append(actions, machine.nominateCandidate(view, statuses, excludesMissingVoters)...)
+		return append(actions, machine.nominateCandidate(view, statuses)...)
 	case isSelfIntact:
 		machine.becomeCurrent(generation)
 		return []Action{BecomeCurrent{IsByWitness: true}}

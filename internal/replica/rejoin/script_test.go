@@ -181,14 +181,14 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 	from, term, next := parseID(options.values["from"]+"B"), options.getNumber("term"), script.machine.incarnation+1
 	switch verb {
 	case "timer":
-		return ProbeTimer{options.isSet("timeout")}
+		return ProbeTimer{}
 	case "probe":
 		return Probe{from, options.getIncarnation("incarnation"), options.getRecord(),
 			options.getNumber("admission"), options.isSet("leader"), hlc.Timestamp(options.getNumber("known"))}
 	case "reply":
 		return ProbeReply{options.getIncarnation("receiver"), Status{
 			from, options.getIncarnation("incarnation"), options.getRecord(), options.isSet("current"), options.isSet("leader"),
-			options.isSet("lost"), term, options.getPosition(), options.getDescriptor(), options,
+			options.isSet("lost"), term, options.getPosition(), options.getDescriptor(), options, options.getNumber("applied"),
 		}}
 	case "admission":
 		return Admission{from, options.getIncarnation("receiver"), term, options.getNumber("index"), options.isSet("lost"),
