@@ -50,7 +50,7 @@ type Config struct {
 	SnapshotBytesPerSecond int64
 	// History and ErasureDeadline are described in store.Options.
 	History, ErasureDeadline, RecoveryTimeout time.Duration
-	Tuning                   directory.Tuning
+	Tuning                                    directory.Tuning
 
 	Loop      env.Loop
 	Executor  env.Executor

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -13,11 +14,12 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
-// runGivenUpOperations acknowledges writes, purges and splits, whose outcome the checker then takes for unknown.
+// runGivenUpOperations acknowledges writes, purges, splits and moves, whose outcome the checker then takes for unknown.
 func (scenario *scenario) runGivenUpOperations() {
 	history := &scenario.history
 	writeCount, acknowledgedCount := len(history.writes), len(history.acknowledged)
@@ -29,6 +31,9 @@ func (scenario *scenario) runGivenUpOperations() {
 			_ = scenario.waitForCall(func(done func(*pb.Error)) {
 				scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.SplitShard(makeKey(keyIndex), done) })
 			})
+		case 2:
+			shard := scenario.machines[0].node.Routes.Find(makeKey(keyIndex)).Shard
+			scenario.moveReplica(shard.Id, drawElement(scenario.random, shard.Replicas...).GetNode(), scenario.machines[founderCount].id)
 		default:
 			scenario.putKey(keyIndex, 1)
 		}
@@ -71,6 +76,7 @@ func TestNodesReturnAfterARecoveryThatGaveUpWrites(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			runScript(t, seed, func(parameters *parameters) {
+				addSixthMachine(parameters)
 				parameters.givesUpEntries, parameters.callInterval = true, 20*time.Millisecond
 				parameters.faults = []Fault{FaultKill, FaultIsolation, FaultPause, FaultDelayedMessages}
 				parameters.faultInterval, parameters.maxFaultDuration = 300*time.Millisecond, time.Second
@@ -82,21 +88,13 @@ func TestNodesReturnAfterARecoveryThatGaveUpWrites(t *testing.T) {
 	}
 }
 
-func returnAfterRecovery(scenario *scenario) {
-	random := scenario.random
-	for keyIndex := range scenario.keyCount {
-		scenario.putKey(keyIndex, 1)
-	}
-	scenario.runFor(time.Second)
-	machines := slices.Clone(scenario.machines)
-	random.Shuffle(len(machines), func(left, right int) { machines[left], machines[right] = machines[right], machines[left] })
-	absentCount := 1 + random.IntN(2)
-	absent, present := machines[:absentCount], machines[absentCount:]
+// giveUp runs operations, stops absent, and recovers the earlier disks of present.
+func (scenario *scenario) giveUp(operations func(), absent, present []*machine) {
 	var backups []*memfs.FS
 	for _, restored := range present {
 		backups = append(backups, restored.copyDisk())
 	}
-	scenario.runGivenUpOperations()
+	operations()
 	for _, stopped := range absent {
 		stopped.stopRandomly(forever)
 	}
@@ -110,6 +108,39 @@ func returnAfterRecovery(scenario *scenario) {
 	require.True(scenario.t, scenario.waitUntil(func() bool {
 		return !slices.ContainsFunc(present, func(member *machine) bool { return !isRecovered(member) })
 	}, 10*time.Second), "the recovery has not ended")
+}
+
+// replaceErasedVoters moves each voter that its running node lacks to another node, as the runbook says.
+func (scenario *scenario) replaceErasedVoters() {
+	for _, shard := range scenario.listShards() {
+		spareIndex := slices.IndexFunc(scenario.machines, func(spare *machine) bool { return shard.descriptor.FindReplica(spare.id) == nil })
+		for _, member := range shard.descriptor.Replicas {
+			if _, isHeld := shard.infos[member.GetNode()]; !isHeld && spareIndex >= 0 {
+				scenario.moveReplica(shard.descriptor.Id, member.GetNode(), scenario.machines[spareIndex].id)
+			}
+		}
+	}
+}
+
+// moveReplica ignores a refusal.
+func (scenario *scenario) moveReplica(shardID uint64, from, to identity.NodeID) {
+	request := &pb.MoveReplicaRequest{ShardId: shardID, FromNodeId: uint32(from), ToNodeId: uint32(to)}
+	_ = scenario.waitForCall(func(done func(*pb.Error)) {
+		scenario.runOnAnyNode(func(gateway *node.Node) { gateway.Directory.MoveReplica(request, done) })
+	})
+}
+
+func returnAfterRecovery(scenario *scenario) {
+	random := scenario.random
+	for keyIndex := range scenario.keyCount {
+		scenario.putKey(keyIndex, 1)
+	}
+	scenario.runFor(time.Second)
+	founders := slices.Clone(scenario.machines[:founderCount])
+	random.Shuffle(len(founders), func(left, right int) { founders[left], founders[right] = founders[right], founders[left] })
+	absentCount := 1 + random.IntN(2)
+	absent := slices.Concat(founders[:absentCount], scenario.machines[founderCount:])
+	scenario.giveUp(scenario.runGivenUpOperations, absent, founders[absentCount:])
 
 	for _, stopped := range absent {
 		stopped.scheduleStart(drawDuration(random, time.Millisecond, 2*time.Second))
@@ -117,4 +148,25 @@ func returnAfterRecovery(scenario *scenario) {
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
 	scenario.startLoad()
 	scenario.runFaultPhase()
+	if !scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 10*time.Second) {
+		scenario.replaceErasedVoters()
+	}
+}
+
+func TestVoterErasedByAGivenUpMoveIsRebuilt(t *testing.T) {
+	t.Parallel()
+	runScript(t, 1, func(parameters *parameters) {
+		addSixthMachine(parameters)
+		parameters.givesUpEntries = true
+	}, func(scenario *scenario) {
+		absent := scenario.machines[founderCount-1:]
+		scenario.giveUp(func() {
+			scenario.moveReplica(uint64(firstShard), absent[0].id, absent[1].id)
+			scenario.runFor(5 * time.Second)
+		}, absent, scenario.machines[:founderCount-1])
+		scenario.endFaults()
+		scenario.runFor(30 * time.Second)
+		assert.NoError(knownbug.ExpectFailure(t, "given-up-move-erased-voter"), scenario.findProblem())
+		scenario.replaceErasedVoters()
+	})
 }
