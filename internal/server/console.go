@@ -59,8 +59,11 @@ type consoleState struct {
 	Problems              []consoleProblem `json:"problems"`
 	HotShards             []consoleShard   `json:"hot_shards"`
 	Points                []chartPoint     `json:"points"`
-	Holds                 []consoleHold    `json:"holds"`
-	// A list of purges is nil if it could not be read.
+	Warnings              []string         `json:"warnings"`
+	// HasCurrentPoint is false if the last of Points is from before a time in which nobody watched.
+	HasCurrentPoint bool `json:"has_current_point"`
+	// A list of holds or purges is nil if it could not be read.
+	Holds         []consoleHold     `json:"holds"`
 	RecentPurges  *consolePurgeList `json:"recent_purges"`
 	OverduePurges *consolePurgeList `json:"overdue_purges"`
 	// Seals is nil if a shard did not answer.
@@ -173,7 +176,7 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 	state := &consoleState{ClusterID: cluster.ClusterId, NodeID: cluster.NodeId, IsAvailable: cluster.IsAvailable,
 		ToleratedFailureCount: cluster.ToleratedFailureCount, ShardCount: cluster.ShardCount,
 		UnavailableCount: cluster.UnavailableShardCount, UnderReplicatedCount: cluster.UnderReplicatedShardCount,
-		PutRefusingCount: cluster.PutRefusingShardCount}
+		PutRefusingCount: cluster.PutRefusingShardCount, Warnings: cluster.Warnings, HasCurrentPoint: previous != nil}
 	if !cluster.Directory.IsAvailable {
 		state.DirectoryProblem = cluster.Directory.Explanation
 	}
@@ -202,7 +205,7 @@ func describeCluster(cluster, previous *pb.ClusterStatus, elapsed time.Duration)
 	}
 	state.HotShards = listHotShards(cluster, previous, elapsed)
 	writeCount, writeP99 := summarizeLatency(increases, operationWrite, operationRangeDelete)
-	readCount, readP99 := summarizeLatency(increases, operationGet, operationScan)
+	readCount, readP99 := summarizeLatency(increases, operationGet, operationMultiGet, operationScan)
 	return state, chartPoint{WriteRate: writeCount / elapsed.Seconds(), ReadRate: readCount / elapsed.Seconds(),
 		WriteP99Seconds: writeP99, ReadP99Seconds: readP99}
 }

@@ -28,6 +28,8 @@ type consolePurge struct {
 	CutoffUnixMilliseconds int64  `json:"cutoff_time"`
 	Cutoff                 uint64 `json:"cutoff,string"`
 	IsErased               bool   `json:"is_erased"`
+	// IsLate is set if the purge was erased after its deadline.
+	IsLate bool `json:"is_late"`
 	// DeadlineFraction is the part of the time from the commit to the erasure deadline that has passed.
 	DeadlineFraction float64 `json:"deadline_fraction"`
 	// Delay summarizes DelayDetails.
@@ -52,7 +54,7 @@ type consoleHold struct {
 
 func toUnixMilliseconds(timestamp uint64) int64 { return int64(timestamp / uint64(time.Millisecond)) }
 
-// addPurges completes state with the holds, and with the purges and seals if their shards answer in time.
+// addPurges completes state with the holds, purges and seals, if their shards answer in time.
 func (console *console) addPurges(ctx context.Context, state *consoleState) error {
 	server := console.server
 	erasedThrough, err := readOnLoop(ctx, server, server.node.Directory.GetErasedThrough)
@@ -62,26 +64,48 @@ func (console *console) addPurges(ctx context.Context, state *consoleState) erro
 	if erasedThrough > hlc.MinValidTimestamp {
 		state.ErasedThrough = toUnixMilliseconds(uint64(erasedThrough))
 	}
-	state.Holds, err = readOnLoop(ctx, server, func() (rows []consoleHold) {
-		for _, hold := range server.node.Purges.ListHolds() {
-			rows = append(rows, consoleHold{escapeLabel(hold.Name), describeSpan(hold.Span.GetKeySpan()), escapeLabel(hold.Principal),
-				toUnixMilliseconds(hold.Timestamp), toUnixMilliseconds(hold.ExpirationTimestamp), hold.IsPending})
-		}
-		return rows
-	})
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, consolePurgeTimeout)
 	defer cancel()
-	var sealReader sync.WaitGroup
-	defer sealReader.Wait()
-	sealReader.Go(func() { state.Seals = server.describeSeals(ctx) })
-	if recent, err := server.listRecentPurges(ctx, consoleRowCount); err == nil {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	readers.Go(func() { state.Seals = server.describeSeals(ctx) })
+	readers.Go(func() { state.Holds = server.describeHolds(ctx) })
+	if recent, err := server.listRecentPurges(ctx, consoleRowCount+1); err == nil && server.addErasureTimes(ctx, recent) == nil {
 		state.RecentPurges = describePurges(recent, consoleRowCount)
 	}
 	if console.overdue.readPage(ctx, server, erasedThrough) == nil {
 		state.OverduePurges = describePurges(console.overdue.purges, consoleRowCount)
+	}
+	return nil
+}
+
+// describeHolds returns nil unless the directory confirms the node's copy of the holds before ctx ends.
+func (server *Server) describeHolds(ctx context.Context) []consoleHold {
+	holds, err := callOnLoop(ctx, server, func(done func([]*pb.Hold, *pb.Error)) {
+		server.node.Directory.SyncRecords(func(failure *pb.Error) { done(server.node.Purges.ListHolds(), failure) })
+	})
+	if err != nil {
+		return nil
+	}
+	rows := []consoleHold{}
+	for _, hold := range holds {
+		rows = append(rows, consoleHold{escapeLabel(hold.Name), describeSpan(hold.Span.GetKeySpan()), escapeLabel(hold.Principal),
+			toUnixMilliseconds(hold.Timestamp), toUnixMilliseconds(hold.ExpirationTimestamp), hold.IsPending})
+	}
+	return rows
+}
+
+// addErasureTimes sets the recorded ErasedTimestamp of the erased purges whose deadline has passed.
+func (server *Server) addErasureTimes(ctx context.Context, purges []*pb.Purge) error {
+	catalog, now := server.newPurgeCatalog(), hlc.FromTime(time.Now())
+	for _, purge := range purges {
+		if purge.State == pb.PurgeState_PURGE_STATE_ERASED && purge.ErasureDeadline < uint64(now) {
+			erased, err := catalog.FindErasureTime(ctx, purge)
+			if err != nil {
+				return err
+			}
+			purge.ErasedTimestamp = uint64(erased)
+		}
 	}
 	return nil
 }
@@ -139,6 +163,7 @@ func describePurges(purges []*pb.Purge, limit int) *consolePurgeList {
 		list.Rows = append(list.Rows, consolePurge{ID: purge.Id, Name: escapeLabel(purge.Name), Spans: strings.Join(spans, "\n"),
 			CommitUnixMilliseconds: toUnixMilliseconds(purge.CommitTimestamp), CutoffUnixMilliseconds: toUnixMilliseconds(purge.Cutoff),
 			Cutoff: purge.Cutoff, IsErased: purge.State == pb.PurgeState_PURGE_STATE_ERASED,
+			IsLate:           purge.ErasedTimestamp > purge.ErasureDeadline,
 			DeadlineFraction: float64(age) / float64(purge.ErasureDeadline-purge.CommitTimestamp),
 			Delay:            "waits for " + strings.Join(delays, ", "), DelayDetails: strings.Join(details, "\n")})
 	}
@@ -153,8 +178,10 @@ func summarizeDelay(delay *pb.ErasureDelay) string {
 		return fmt.Sprintf("the hold %q", delay.HoldName)
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_UNREACHABLE_NODE:
 		return formatNodes(delay.NodeIds)
-	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK:
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION:
 		return "compaction"
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK:
+		return "the restored disk of " + formatNodes(delay.NodeIds) + ", on which erased rows have reappeared"
 	}
 	return "confirmation"
 }

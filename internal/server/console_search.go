@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -20,6 +22,9 @@ const (
 	searchResultCount = 100
 )
 
+// printedTuplePattern matches a tuple as describeSpan prints it.
+var printedTuplePattern = regexp.MustCompile(`^\s*(?:tuple\s*)?\((.*)\)\s*$`)
+
 // servePurgeSearch lists the purges that match the parameter "query".
 func (console *console) servePurgeSearch(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query().Get("query")
@@ -30,8 +35,8 @@ func (console *console) servePurgeSearch(writer http.ResponseWriter, request *ht
 	ctx, cancel := context.WithTimeout(request.Context(), searchTimeout)
 	defer cancel()
 	purges, err := console.server.searchPurges(ctx, query)
-	if err != nil {
-		writeConsoleResponse(writer, nil, err)
+	if err != nil { // The page takes this status for a failure of the directory, and any other for one of this node.
+		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return
 	}
 	encoded, err := json.Marshal(describePurges(purges, searchResultCount))
@@ -43,14 +48,19 @@ func (server *Server) searchPurges(ctx context.Context, query string) (found []*
 	catalog := server.newPurgeCatalog()
 	var identified *pb.Purge
 	named, err := catalog.FindByName(ctx, query)
-	if _, isID := shardpb.ParsePurgeID(query); isID && err == nil {
-		identified, err = catalog.FindByID(ctx, query)
+	purgeID := strings.ToLower(strings.TrimSpace(query))
+	if _, isID := shardpb.ParsePurgeID(purgeID); isID && err == nil {
+		identified, err = catalog.FindByID(ctx, purgeID)
 	}
 	if err != nil {
 		return nil, err
 	}
 	spans := []keyspan.Span{keyspan.FromPrefix([]byte(query))}
-	if key, err := tuple.ParseKey(query); err == nil {
+	elements := query
+	if match := printedTuplePattern.FindStringSubmatch(query); match != nil {
+		elements = match[1]
+	}
+	if key, err := tuple.ParseKey(elements); err == nil {
 		start, end := tuple.GetSpan(key)
 		spans = append(spans, keyspan.Span{Start: start, End: end})
 	}
@@ -68,5 +78,8 @@ func (server *Server) searchPurges(ctx context.Context, query string) (found []*
 			found = append(found, purge)
 		}
 	}
-	return found, server.describeErasure(ctx, found...)
+	if err := server.describeErasure(ctx, found...); err != nil {
+		return nil, err
+	}
+	return found, server.addErasureTimes(ctx, found)
 }

@@ -31,6 +31,29 @@ func TestChartPointCoversOnlyTheIntervalAndSkipsRestartedNodes(t *testing.T) {
 	require.Nil(t, point.ReadP99Seconds)
 }
 
+func TestChartPointCountsMultiGetsAndIsCurrentOnlyAfterAnEarlierSample(t *testing.T) {
+	newStatus := func(count float64) *pb.ClusterStatus {
+		node := &pb.NodeStatus{Counters: map[string]float64{"request_duration_seconds:multi_get:count": count}}
+		return &pb.ClusterStatus{Nodes: []*pb.NodeStatus{node}, Directory: &pb.ShardStatus{}}
+	}
+	state, point := describeCluster(newStatus(160), newStatus(0), 2*time.Second)
+	require.InDelta(t, 80, point.ReadRate, 1e-9)
+	require.True(t, state.HasCurrentPoint)
+	state, _ = describeCluster(newStatus(160), nil, time.Hour)
+	require.False(t, state.HasCurrentPoint)
+}
+
+func TestPurgeDescriptionNamesALateErasureAndARestoredDisk(t *testing.T) {
+	rows := describePurges([]*pb.Purge{
+		{State: pb.PurgeState_PURGE_STATE_ERASED, ErasureDeadline: 10, ErasedTimestamp: 10},
+		{State: pb.PurgeState_PURGE_STATE_ERASED, ErasureDeadline: 10, ErasedTimestamp: 11},
+		{ErasureDeadline: 10, Delays: []*pb.ErasureDelay{{Reason: pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK, NodeIds: []uint32{4}}}},
+	}, consoleRowCount).Rows
+	require.False(t, rows[0].IsLate)
+	require.True(t, rows[1].IsLate)
+	require.Equal(t, "waits for the restored disk of node 4, on which erased rows have reappeared", rows[2].Delay)
+}
+
 func TestDescribeSpan(t *testing.T) {
 	start, end := tuple.GetSpan(tuple.MustPack(12, "general"))
 	require.Equal(t, `tuple (12,"general")`, describeSpan(keyspan.Span{Start: start, End: end}))

@@ -1,7 +1,7 @@
 package server_test
 
 import (
-	"fmt"
+	"net/http"
 	"regexp"
 	"strings"
 	"syscall"
@@ -93,15 +93,11 @@ func TestConsoleFindsPurgesAndKeepsOverdueOnesVisible(t *testing.T) {
 	_, sealError := purges.CreateSeal(t.Context(), &pb.SealRequest{Span: pb.NewSpan(keyspan.FromPrefix([]byte("<b>sealed/")))})
 	require.NoError(t, sealError)
 	page.waitForText("#seals:not([hidden])", `prefix "<b>sealed/"`)
-	searchPurges := func(query string, patterns ...string) string {
-		page.evaluateScript(fmt.Sprintf(`document.querySelector("#query").value = %q; document.querySelector("button").click()`, query))
-		return page.waitForText("#search table", patterns...)
-	}
 	for _, query := range []string{"retention & more", heldID, "he", "held/message"} {
-		require.NotContains(t, searchPurges(query, heldID, "2024-05-06 07:08:09 UTC"), newestID)
+		require.NotContains(t, page.searchPurges(query, heldID, "2024-05-06 07:08:09 UTC"), newestID)
 	}
-	searchPurges("12", tupleID, `tuple \(12,"general"\)`, regexp.QuoteMeta(`"two\nlines\u202e"`))
-	searchPurges("12,random", "No receipt matches")
+	page.searchPurges("12", tupleID, `tuple \(12,"general"\)`, regexp.QuoteMeta(`"two\nlines\u202e"`))
+	page.searchPurges("12,random", "No receipt matches")
 
 	page.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#purges td .muted"))`)
 	page.waitForText("#purges", commitRetentionPurge(t, client, "", keyspan.FromPrefix([]byte("other/"))))
@@ -114,7 +110,9 @@ func TestConsoleFindsPurgesAndKeepsOverdueOnesVisible(t *testing.T) {
 	_, err := purges.ReleaseHold(t.Context(), &pb.ReleaseHoldRequest{Name: markup})
 	require.NoError(t, err)
 	page.waitForText("#overdue[hidden]", "Overdue")
-	searchPurges(heldID, "purged rows erased")
+	page.searchPurges(heldID, "purged rows erased")
+	waitForPage(t, node, "/console/purges?query="+heldID, http.StatusOK, `"is_late":true`)
+	page.searchPurges(heldID, "purged rows erased from every disk, after the deadline")
 }
 
 func TestConsoleUnderMutualTLS(t *testing.T) {

@@ -56,15 +56,25 @@ type consoleSealList struct {
 	IsPartial bool `json:"is_partial"`
 }
 
-// describeSeals returns the first seals of the cluster, or nil if a shard does not answer before ctx ends.
+// describeSeals returns the first seals of the cluster, or nil if it finds none before ctx ends.
 func (server *Server) describeSeals(ctx context.Context) *consoleSealList {
-	page, err := server.listSeals(ctx, keyspan.Span{})
-	if err != nil {
-		return nil
+	var seals []keyspan.Span
+	remaining := pb.NewSpan(keyspan.Span{})
+	for remaining != nil && len(seals) <= consoleRowCount {
+		page, err := server.listSeals(ctx, remaining.GetKeySpan())
+		if err != nil && len(seals) == 0 {
+			return nil
+		} else if err != nil {
+			break
+		}
+		for _, seal := range page.Seals {
+			seals = append(seals, seal.GetKeySpan())
+		}
+		seals, remaining = keyspan.Merge(seals), page.RemainingSpan
 	}
-	list := &consoleSealList{IsPartial: page.RemainingSpan != nil || len(page.Seals) > consoleRowCount}
-	for _, seal := range page.Seals[:min(len(page.Seals), consoleRowCount)] {
-		list.Spans = append(list.Spans, describeSpan(seal.GetKeySpan()))
+	list := &consoleSealList{IsPartial: remaining != nil || len(seals) > consoleRowCount}
+	for _, seal := range seals[:min(len(seals), consoleRowCount)] {
+		list.Spans = append(list.Spans, describeSpan(seal))
 	}
 	return list
 }

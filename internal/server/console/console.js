@@ -99,13 +99,14 @@ function renderTable(section, rows, caption, columns) {
  * @param {string} section @param {Point[]} points
  * @param {Record<string, (point: Point) => ?number>} series @param {(value: number) => string} formatValue
  * @param {number} idleMaximum The top of the axis while every value is zero.
+ * @param {boolean} hasCurrentPoint
  */
-function renderChart(section, points, series, formatValue, idleMaximum) {
+function renderChart(section, points, series, formatValue, idleMaximum, hasCurrentPoint) {
   const chart = findElement(`#${section} svg`);
   chart.onpointermove = chart.onpointerleave = (event) => {
     if (event.type === "pointerleave") pointerOffsets.delete(section);
     else pointerOffsets.set(section, event.clientX - chart.getBoundingClientRect().left);
-    renderChart(section, points, series, formatValue, idleMaximum);
+    renderChart(section, points, series, formatValue, idleMaximum, hasCurrentPoint);
   };
   const endTime = points.at(-1)?.time ?? Date.now();
   const startTime = Math.min(points[0]?.time ?? endTime, endTime - 30000);
@@ -127,7 +128,8 @@ function renderChart(section, points, series, formatValue, idleMaximum) {
   legend.replaceChildren();
   const pointerOffset = pointerOffsets.get(section);
   const getDistance = (/** @type {Point} */ point) => Math.abs(getX(point) - (pointerOffset ?? right));
-  const selected = [...points].sort((first, second) => getDistance(first) - getDistance(second)).at(0);
+  const candidates = hasCurrentPoint || pointerOffset !== undefined ? [...points] : [];
+  const selected = candidates.sort((first, second) => getDistance(first) - getDistance(second)).at(0);
   for (const [name, getValue] of Object.entries(series)) {
     let path = "";
     let previousTime = 0;
@@ -174,6 +176,8 @@ function renderSummary(state) {
     renderHealth("bad", "Unavailable",
       `${state.unavailable_shard_count} of ${formatCount(state.shard_count, "shard")} cannot serve.${directoryNote}`);
   }
+  findElement("#warnings").hidden = !state.warnings;
+  renderTable("warnings", state.warnings, "", [["Warning", (warning) => String(warning)]]);
   updateText("#identity", `Cluster ${state.cluster_id}, as seen from node ${state.node_id}`);
   const sumField = (/** @type {string} */ field) => answering.reduce((sum, node) => sum + node[field], 0);
   updateChildren(findElement("#totals"), createElement("dl", "", ...[
@@ -181,7 +185,7 @@ function renderSummary(state) {
     ["Shards", formatNumber(state.shard_count)],
     ["Unavailable shards", formatNumber(state.unavailable_shard_count)],
     ["Under-replicated", formatNumber(state.under_replicated_shard_count)],
-    ["Stored, all replicas", formatBytes(sumField("stored_bytes"))],
+    [answering.length < state.nodes.length ? "Stored, nodes that answer" : "Stored, all replicas", formatBytes(sumField("stored_bytes"))],
     ["CPU cores in use", answering.some((node) => node.core_count === null) ? UNKNOWN : sumField("core_count").toFixed(2)],
   ].map(([name, value]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", value)))));
 }
@@ -208,6 +212,7 @@ function renderNodes(nodes) {
 
 /** @param {Row} purge */
 function describeErasure(purge) {
+  if (purge.is_erased && purge.is_late) return createElement("span", "warning", "●\u00a0purged rows erased from every disk, after the deadline");
   if (purge.is_erased) return createElement("span", "good", "●\u00a0purged rows erased from every disk");
   const progress = Object.assign(document.createElement("progress"),
     { value: purge.deadline_fraction, title: "Share of the erasure deadline that has passed" });
@@ -234,8 +239,10 @@ function renderState(state) {
   renderSummary(state);
   renderNodes(state.nodes);
   const points = state.points ?? [];
-  renderChart("throughput", points, { writes: (point) => point.write_rate, reads: (point) => point.read_rate }, formatNumber, 10);
-  renderChart("latency", points, { writes: (point) => point.write_p99, reads: (point) => point.read_p99 }, formatLatency, 0.01);
+  renderChart("throughput", points, { writes: (point) => point.write_rate, reads: (point) => point.read_rate }, formatNumber, 10,
+    state.has_current_point);
+  renderChart("latency", points, { writes: (point) => point.write_p99, reads: (point) => point.read_p99 }, formatLatency, 0.01,
+    state.has_current_point);
   findElement("#problems").hidden = !state.problems?.length;
   renderTable("problems", state.problems, "", [
     ["Shards", (group) => createElement("span", group.is_available ? "warning" : "bad",
@@ -251,23 +258,21 @@ function renderState(state) {
   updateText("#purges h2 span",
     state.erased_through ? `Everything deleted up to ${formatDate(state.erased_through)} is erased from every disk.` : "");
   renderPurges("purges", state.recent_purges, state.recent_purges?.rows ? "" : "No purge has a receipt.");
-  // While the list cannot be read, the last one stays on the page.
-  if (state.overdue_purges) {
-    findElement("#overdue").hidden = !state.overdue_purges.rows;
-    renderPurges("overdue", state.overdue_purges, `As of ${formatTime(Date.now())}.`);
-  }
-  findElement("#holds").hidden = !state.holds;
-  renderTable("holds", state.holds, "Rows that are deleted in these spans are not erased until the hold ends.", [
+  // A list that could not be read is null. Its panel is hidden only if it is known to be empty.
+  findElement("#overdue").hidden = state.overdue_purges?.rows === null;
+  renderPurges("overdue", state.overdue_purges, `As of ${formatTime(Date.now())}.`);
+  findElement("#holds").hidden = state.holds?.length === 0;
+  renderTable("holds", state.holds, state.holds ? "Rows that are deleted in these spans are not erased until the hold ends." :
+    "Holds cannot be listed, because the directory does not answer.", [
     ["Name", (hold) => hold.name, "key"],
     ["Span", (hold) => hold.span, "key"],
     ["Readable from", (hold) => (hold.is_pending ? "not confirmed yet" : formatDate(hold.start_time)), "short"],
     ["Ends", (hold) => (hold.expiration_time ? formatDate(hold.expiration_time) : "when released"), "short"],
     ["Created by", (hold) => hold.principal || UNKNOWN]]);
-  if (state.seals) {
-    findElement("#seals").hidden = !state.seals.spans && !state.seals.is_partial;
-    const advice = state.seals.is_partial ? " This list is incomplete; run “tidemark seal list”." : "";
-    renderTable("seals", state.seals.spans, `Puts in these spans are refused.${advice}`, [["Span", (span) => span, "key"]]);
-  }
+  findElement("#seals").hidden = state.seals?.spans === null;
+  const advice = state.seals?.is_partial ? " This list is incomplete; run “tidemark seal list”." : "";
+  renderTable("seals", state.seals?.spans, state.seals ? `Puts in these spans are refused.${advice}` :
+    "Seals cannot be listed, because a shard does not answer in time; run “tidemark seal list”.", [["Span", (span) => span, "key"]]);
 }
 
 /** Returns the JSON at path, or throws an error whose message is a sentence for the page. @param {string} path */
@@ -280,6 +285,7 @@ async function fetchJSON(path) {
   } catch (error) {
     console.warn(error);
   }
+  if (status === 502) throw new Error("The directory, which stores the receipts, does not answer.");
   if (status === 403) throw new Error("Your certificate's user lacks the role monitor.");
   throw new Error(`This node ${status ? "cannot serve the console now" : "does not answer"}. Try another node's address.`);
 }
