@@ -89,7 +89,7 @@ type NodeStatus struct {
 	// User and system time of the process.
 	CpuNanoseconds uint64 `protobuf:"varint,10,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	ResidentBytes  uint64 `protobuf:"varint,11,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
-	// Every replica is verified, and the node is not shutting down.
+	// The node has a verified replica of every shard of which it is a voter, and is not shutting down.
 	IsReady bool `protobuf:"varint,12,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	// Why the node leads no shard: it drains, its disk stalls or its clock is wrong. Normally empty.
 	LeadRestriction string `protobuf:"bytes,13,opt,name=lead_restriction,json=leadRestriction,proto3" json:"lead_restriction,omitempty"`
@@ -107,6 +107,8 @@ type NodeStatus struct {
 	LagNanoseconds uint64 `protobuf:"varint,21,opt,name=lag_nanoseconds,json=lagNanoseconds,proto3" json:"lag_nanoseconds,omitempty"`
 	// What the node has discarded since its process started, because a recovery gave it up.
 	GivenUpWrites []string `protobuf:"bytes,40,rep,name=given_up_writes,json=givenUpWrites,proto3" json:"given_up_writes,omitempty"`
+	// The shards of which the node is a voter, but has no running replica, after a loss of data that it has recorded.
+	LostShardIds  []uint64 `protobuf:"varint,41,rep,packed,name=lost_shard_ids,json=lostShardIds,proto3" json:"lost_shard_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *NodeStatus) GetLagNanoseconds() uint64 {
 func (x *NodeStatus) GetGivenUpWrites() []string {
 	if x != nil {
 		return x.GivenUpWrites
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLostShardIds() []uint64 {
+	if x != nil {
+		return x.LostShardIds
 	}
 	return nil
 }
@@ -484,7 +493,7 @@ type ClusterStatus struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Every key is in a shard that has a leader and a quorum.
 	IsAvailable bool `protobuf:"varint,2,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
-	// How many more nodes can fail, whichever they are, before a shard loses its quorum.
+	// How many more nodes can fail, whichever they are, before a shard or the directory loses its quorum.
 	ToleratedFailureCount uint32 `protobuf:"varint,3,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
 	// These counts exclude the directory shard.
 	ShardCount                uint32         `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -1772,7 +1781,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x1aapi/tidemarkpb/admin.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"f\n" +
 	"\x14GetNodeStatusRequest\x12)\n" +
 	"\x10include_replicas\x18\x01 \x01(\bR\x0fincludeReplicas\x12#\n" +
-	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\xef\x06\n" +
+	"\romit_counters\x18\x02 \x01(\bR\fomitCounters\"\x95\a\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -1799,7 +1808,8 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\bcounters\x18\x13 \x03(\v2%.tidemark.v1.NodeStatus.CountersEntryR\bcounters\x126\n" +
 	"\breplicas\x18\x14 \x03(\v2\x1a.tidemark.v1.ReplicaStatusR\breplicas\x12'\n" +
 	"\x0flag_nanoseconds\x18\x15 \x01(\x04R\x0elagNanoseconds\x12&\n" +
-	"\x0fgiven_up_writes\x18( \x03(\tR\rgivenUpWrites\x1a;\n" +
+	"\x0fgiven_up_writes\x18( \x03(\tR\rgivenUpWrites\x12$\n" +
+	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x95\x03\n" +

@@ -229,8 +229,10 @@ type NodeInfo struct {
 	// Requests per second on the shards that the node leads.
 	RequestRate        float64 `protobuf:"fixed64,12,opt,name=request_rate,json=requestRate,proto3" json:"request_rate,omitempty"`
 	DiskAvailableBytes uint64  `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The free space above the reserve, which new replicas may use.
+	DiskSpareBytes uint64 `protobuf:"varint,14,opt,name=disk_spare_bytes,json=diskSpareBytes,proto3" json:"disk_spare_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -350,6 +352,13 @@ func (x *NodeInfo) GetRequestRate() float64 {
 func (x *NodeInfo) GetDiskAvailableBytes() uint64 {
 	if x != nil {
 		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetDiskSpareBytes() uint64 {
+	if x != nil {
+		return x.DiskSpareBytes
 	}
 	return 0
 }
@@ -927,7 +936,7 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	"\x11ListNodesResponse\x12+\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x15.tidemark.v1.NodeInfoR\x05nodes\x12'\n" +
 	"\x0fcluster_version\x18\x02 \x01(\rR\x0eclusterVersion\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\xb8\x03\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\xe2\x03\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -944,7 +953,8 @@ const file_api_tidemarkpb_fleet_proto_rawDesc = "" +
 	" \x01(\rR\vleaderCount\x12!\n" +
 	"\fstored_bytes\x18\v \x01(\x04R\vstoredBytes\x12!\n" +
 	"\frequest_rate\x18\f \x01(\x01R\vrequestRate\x120\n" +
-	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\"\x83\x01\n" +
+	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\x12(\n" +
+	"\x10disk_spare_bytes\x18\x0e \x01(\x04R\x0ediskSpareBytes\"\x83\x01\n" +
 	"\x10DrainNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x16\n" +

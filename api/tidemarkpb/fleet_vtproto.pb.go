@@ -177,6 +177,11 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskSpareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskSpareBytes))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.DiskAvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskAvailableBytes))
 		i--
@@ -857,6 +862,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 	}
 	if m.DiskAvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskAvailableBytes))
+	}
+	if m.DiskSpareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskSpareBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1565,6 +1573,25 @@ func (m *NodeInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskAvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpareBytes", wireType)
+			}
+			m.DiskSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSpareBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3207,6 +3234,25 @@ func (m *NodeInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskAvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskSpareBytes", wireType)
+			}
+			m.DiskSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskSpareBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1160,10 +1160,14 @@ type NodeSummary struct {
 	// The replicas that neither vote nor answer until they have caught up.
 	UnverifiedShardIds []uint64 `protobuf:"varint,10,rep,packed,name=unverified_shard_ids,json=unverifiedShardIds,proto3" json:"unverified_shard_ids,omitempty"`
 	// The node is much slower than its peers.
-	IsDegraded    bool   `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
-	BootId        uint64 `protobuf:"fixed64,12,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDegraded bool   `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	BootId     uint64 `protobuf:"fixed64,12,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The free space above the reserve.
+	DiskSpareBytes uint64 `protobuf:"varint,21,opt,name=disk_spare_bytes,json=diskSpareBytes,proto3" json:"disk_spare_bytes,omitempty"`
+	// The replicas that can vote. Set only in the answer to get_summary.
+	VerifiedReplicas []*VerifiedReplica `protobuf:"bytes,22,rep,name=verified_replicas,json=verifiedReplicas,proto3" json:"verified_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1287,6 +1291,72 @@ func (x *NodeSummary) GetBootId() uint64 {
 	return 0
 }
 
+func (x *NodeSummary) GetDiskSpareBytes() uint64 {
+	if x != nil {
+		return x.DiskSpareBytes
+	}
+	return 0
+}
+
+func (x *NodeSummary) GetVerifiedReplicas() []*VerifiedReplica {
+	if x != nil {
+		return x.VerifiedReplicas
+	}
+	return nil
+}
+
+type VerifiedReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifiedReplica) Reset() {
+	*x = VerifiedReplica{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifiedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifiedReplica) ProtoMessage() {}
+
+func (x *VerifiedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifiedReplica.ProtoReflect.Descriptor instead.
+func (*VerifiedReplica) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *VerifiedReplica) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *VerifiedReplica) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // ShardUsage is measured by the shard's leader.
 type ShardUsage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1299,7 +1369,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1381,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1394,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -1359,7 +1429,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1441,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1454,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -1424,7 +1494,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1506,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1519,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1510,7 +1580,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1592,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1605,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1657,7 +1727,7 @@ type ErasureEvidence struct {
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1739,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1752,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -1719,7 +1789,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1801,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1814,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -1779,7 +1849,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1861,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1874,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -1841,7 +1911,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1923,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1936,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -1922,7 +1992,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2004,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2017,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -2038,7 +2108,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2120,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2133,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2110,7 +2180,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2192,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2205,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2274,7 +2344,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2356,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2369,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2426,6 +2496,10 @@ type ShardOrder struct {
 	SplitKeys [][]byte `protobuf:"bytes,5,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// Transfer the leadership.
 	LeaderNodeId uint32 `protobuf:"varint,6,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// Remove this voter, whose node is destroyed, without a replacement.
+	RemoveReplicaId uint64 `protobuf:"varint,7,opt,name=remove_replica_id,json=removeReplicaId,proto3" json:"remove_replica_id,omitempty"`
+	// Remove the learner.
+	CancelMove bool `protobuf:"varint,8,opt,name=cancel_move,json=cancelMove,proto3" json:"cancel_move,omitempty"`
 	// That of an operator's transfer.
 	Fence         *tidemarkpb.Fence `protobuf:"bytes,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2434,7 +2508,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2520,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2533,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2504,6 +2578,20 @@ func (x *ShardOrder) GetLeaderNodeId() uint32 {
 	return 0
 }
 
+func (x *ShardOrder) GetRemoveReplicaId() uint64 {
+	if x != nil {
+		return x.RemoveReplicaId
+	}
+	return 0
+}
+
+func (x *ShardOrder) GetCancelMove() bool {
+	if x != nil {
+		return x.CancelMove
+	}
+	return false
+}
+
 func (x *ShardOrder) GetFence() *tidemarkpb.Fence {
 	if x != nil {
 		return x.Fence
@@ -2522,7 +2610,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2622,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2635,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2577,7 +2665,7 @@ type AgentRequest struct {
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2677,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2690,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2644,7 +2732,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2744,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2757,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -2784,7 +2872,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xcd\x03\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xcc\x04\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -2802,7 +2890,13 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x03(\x04R\x12unverifiedShardIds\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
 	"isDegraded\x12\x17\n" +
-	"\aboot_id\x18\f \x01(\x06R\x06bootId\"`\n" +
+	"\aboot_id\x18\f \x01(\x06R\x06bootId\x12(\n" +
+	"\x10disk_spare_bytes\x18\x15 \x01(\x04R\x0ediskSpareBytes\x12S\n" +
+	"\x11verified_replicas\x18\x16 \x03(\v2&.tidemark.directory.v1.VerifiedReplicaR\x10verifiedReplicas\"K\n" +
+	"\x0fVerifiedReplica\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\"`\n" +
 	"\n" +
 	"ShardUsage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
@@ -2913,7 +3007,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\vis_repeated\x18) \x01(\bR\n" +
 	"isRepeated\x12#\n" +
 	"\ris_superseded\x18* \x01(\bR\fisSuperseded\x12\x14\n" +
-	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xf7\x01\n" +
+	"\x05epoch\x182 \x01(\x04R\x05epoch\"\xc4\x02\n" +
 	"\n" +
 	"ShardOrder\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
@@ -2925,7 +3019,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"replacesId\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x05 \x03(\fR\tsplitKeys\x12$\n" +
-	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12(\n" +
+	"\x0eleader_node_id\x18\x06 \x01(\rR\fleaderNodeId\x12*\n" +
+	"\x11remove_replica_id\x18\a \x01(\x04R\x0fremoveReplicaId\x12\x1f\n" +
+	"\vcancel_move\x18\b \x01(\bR\n" +
+	"cancelMove\x12(\n" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
@@ -2953,7 +3050,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
@@ -2973,102 +3070,104 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Seed)(nil),                           // 15: tidemark.directory.v1.Seed
 	(*Registration)(nil),                   // 16: tidemark.directory.v1.Registration
 	(*NodeSummary)(nil),                    // 17: tidemark.directory.v1.NodeSummary
-	(*ShardUsage)(nil),                     // 18: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 19: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 20: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 21: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 22: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 23: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 24: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 25: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 26: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 27: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 28: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 29: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 30: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 31: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 32: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 33: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 34: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 35: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 36: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 37: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 38: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 39: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 40: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 41: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 42: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 43: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 44: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 45: tidemark.v1.DrainNodeRequest
+	(*VerifiedReplica)(nil),                // 18: tidemark.directory.v1.VerifiedReplica
+	(*ShardUsage)(nil),                     // 19: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 20: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 21: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 22: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 23: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 24: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 25: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 26: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 27: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 28: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 29: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 30: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 31: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 32: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 33: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 34: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 35: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 36: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 37: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 38: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 39: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 40: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 41: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 42: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 43: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 44: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 45: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 46: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	34, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	35, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
 	5,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
 	4,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
 	6,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	35, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	36, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
 	5,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
 	3,  // 7: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
 	2,  // 8: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	36, // 9: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	37, // 9: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
 	7,  // 10: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
 	8,  // 11: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
 	12, // 12: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
 	10, // 13: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	37, // 14: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	38, // 14: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
 	13, // 15: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
 	9,  // 16: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	38, // 17: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	39, // 18: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	39, // 17: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	40, // 18: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
 	15, // 19: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	5,  // 20: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	17, // 21: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	36, // 22: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	19, // 23: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	18, // 24: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	20, // 25: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	5,  // 26: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	4,  // 27: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	5,  // 28: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	23, // 29: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	3,  // 30: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	5,  // 31: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	5,  // 32: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	19, // 33: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	25, // 34: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	24, // 35: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	7,  // 36: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	21, // 37: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 38: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	27, // 39: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	40, // 40: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	41, // 41: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	42, // 42: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	11, // 43: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	43, // 44: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	15, // 45: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	26, // 46: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	44, // 47: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	17, // 48: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	18, // 49: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	9,  // 50: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 51: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	22, // 52: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	37, // 53: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	24, // 54: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	18, // 55: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	30, // 56: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	31, // 57: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	45, // 58: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	43, // 59: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	17, // 60: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	18, // 20: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
+	5,  // 21: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	17, // 22: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	37, // 23: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	20, // 24: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	19, // 25: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	21, // 26: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	5,  // 27: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 28: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	5,  // 29: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	24, // 30: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	3,  // 31: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	5,  // 32: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 33: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	20, // 34: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	26, // 35: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	25, // 36: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	7,  // 37: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	22, // 38: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 39: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	28, // 40: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	41, // 41: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	42, // 42: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	43, // 43: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	11, // 44: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	44, // 45: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	15, // 46: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	27, // 47: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	45, // 48: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	17, // 49: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	19, // 50: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	9,  // 51: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 52: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	23, // 53: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	38, // 54: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	25, // 55: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	19, // 56: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	31, // 57: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	32, // 58: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	46, // 59: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	44, // 60: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	17, // 61: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3082,7 +3181,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
