@@ -303,15 +303,13 @@ func (monitor *Monitor) updateClockReference() {
 		}
 	}
 	monitor.wallTimes = wallTimes
-	// Fewer than three clocks cannot outvote a wrong one. But the median of three lies between any two of them.
-	isAgreeingMajority := len(monitor.peers) == 2 && len(wallTimes) == 2 &&
-		time.Duration(wallTimes[0]-wallTimes[1]).Abs() <= monitor.options.Clock.GetMaxOffset()
-	if len(wallTimes) >= 3 || len(monitor.peers) < 2 || isAgreeingMajority {
-		slices.Sort(wallTimes)
-		lowerMedian, upperMedian := wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]
-		median := min(max(wallTime, lowerMedian), upperMedian)
-		monitor.options.Clock.SetReference(median)
+	slices.Sort(wallTimes)
+	clock := monitor.options.Clock
+	if median, isFound := findMedianClock(wallTimes, wallTime, 1+len(monitor.peers), clock.GetMaxOffset()); isFound {
+		clock.SetReference(median)
 		monitor.stats.ClockOffset = time.Duration(wallTime - median)
+	} else if clock.HasReference() {
+		monitor.stats.ClockOffset = time.Duration(wallTime - clock.GetReferenceTime())
 	}
 }
 
@@ -424,21 +422,19 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	}
 }
 
-// estimateClock takes the peer's wall time from a heartbeat, with an error of at most half of the
-// round trip. Starved nodes may have no short round trip, and stamp nothing without an estimate. So
-// the first one may be the time nearest to the own clock that a round trip with stalls permits.
+// estimateClock takes the peer's wall time from a heartbeat, with an error of at most half of the round trip.
+// A long round trip only bounds that time. It moves the last estimate, or at first the own clock, into those bounds.
 func (monitor *Monitor) estimateClock(state *peer, message heartbeat, arrivalTime time.Duration) {
 	roundTrip, maxRoundTrip := arrivalTime-message.echoTime-message.holdDelay, monitor.options.Clock.GetMaxOffset()/2
 	if message.holdDelay < 0 || roundTrip < 0 {
 		return
 	}
 	state.roundTripSample = max(state.roundTripSample, min(roundTrip, maxStall))
-	switch {
-	case roundTrip <= maxRoundTrip:
-		state.wallOrigin = message.wallTime.Add(roundTrip/2 - arrivalTime)
-	case state.wallOrigin == 0 && roundTrip <= maxRoundTrip+monitor.health.report.stall+state.report.stall:
-		wallTime := hlc.FromTime(monitor.options.Loop.GetWallTime())
-		state.wallOrigin = min(max(wallTime, message.wallTime), message.wallTime.Add(roundTrip)).Add(-arrivalTime)
+	if earliest := message.wallTime.Add(-arrivalTime); roundTrip <= maxRoundTrip {
+		state.wallOrigin = earliest.Add(roundTrip / 2)
+	} else {
+		previous := cmp.Or(state.wallOrigin, hlc.FromTime(monitor.options.Loop.GetWallTime()).Add(-arrivalTime))
+		state.wallOrigin = min(max(previous, earliest), earliest.Add(roundTrip))
 	}
 	if !monitor.options.Clock.HasReference() {
 		monitor.updateClockReference()

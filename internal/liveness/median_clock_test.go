@@ -1,0 +1,62 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/env/simenv"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+func TestRestartedNodeNeverFollowsTwoWrongClocks(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		const offset = 30 * 24 * time.Hour
+		nodes[4].process.SetClockOffset(offset)
+		nodes[5].process.Kill()
+		for id := range identity.NodeID(3) {
+			world.SetBlocked(id+1, 5, true)
+		}
+		restarted := startNode(world, 5, 5)
+		restarted.process.SetClockOffset(offset)
+		// The right clocks arrive one at a time.
+		clock := restarted.options.Clock
+		for id := range identity.NodeID(3) {
+			world.RunFor(time.Second)
+			require.False(t, clock.HasReference(), "%d right clocks are known", id)
+			world.SetBlocked(id+1, 5, false)
+		}
+		world.RunFor(time.Second)
+		require.WithinDuration(t, world.GetWallTime(), clock.GetTimestamp().ToTime(), maxOffset)
+	})
+}
+
+func TestRestartedNodeTakesThreeAgreeingClocks(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[3:] {
+			node.process.Kill()
+		}
+		restarted := startNode(world, 5, 5)
+		world.RunFor(time.Second)
+		require.True(t, restarted.options.Clock.HasReference())
+	})
+}
+
+func TestLongRoundTripsGiveAClockReference(t *testing.T) {
+	runSeeds(t, 5, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		const delay = maxOffset/4 + 10*time.Millisecond
+		world.SetConditions(simenv.Conditions{Latency: simenv.Latency{Min: delay, Max: delay}})
+		for index, offset := range []time.Duration{0, time.Hour} {
+			id := identity.NodeID(4 + index)
+			nodes[id].process.Kill()
+			nodes[id] = startNode(world, id, 5)
+			nodes[id].process.SetClockOffset(offset)
+		}
+		world.RunFor(2 * time.Second)
+		for _, node := range nodes[4:] {
+			require.True(t, node.options.Clock.HasReference())
+			require.WithinDuration(t, world.GetWallTime(), node.options.Clock.GetTimestamp().ToTime(), maxOffset)
+		}
+	})
+}
