@@ -101,9 +101,7 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 		return nil
 	}
 	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {
-		host.stats.RefusedRequests++
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node,
-			host.proposalBytes)
+		return host.refuseOverload()
 	}
 	if isCrossShard {
 		if failure := proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
@@ -111,6 +109,11 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 		}
 	}
 	return proposer.checkDiskSpace(request)
+}
+
+func (host *Host) refuseOverload() *pb.Error {
+	host.stats.RefusedRequests++
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d is overloaded: %d bytes of writes wait to be applied", host.Node, host.proposalBytes)
 }
 
 // checkPrepare reports why a leader cannot accept its part of a cross-shard write now.
@@ -122,6 +125,10 @@ func (proposer *proposer) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
 			prepare.PendingTimestamp, threshold, replica.shardID)
 		failure.Timestamp = uint64(threshold)
 		return failure
+	}
+	// Prepares have twice the budget of other writes, which could otherwise starve them.
+	if host := replica.host; host.proposalBytes > 2*host.MaxProposalBytes {
+		return host.refuseOverload()
 	}
 	if failure := proposer.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
 		return failure

@@ -19,7 +19,9 @@ type proposer struct {
 	replica  *Replica
 	batch    shard.EntryBuilder
 	batched  []proposal
-	proposed []proposedEntry
+	// fullBatches precede batch. They reached maxBatchBytes while no entry could be proposed, as during a transfer.
+	fullBatches []fullBatch
+	proposed    []proposedEntry
 	// spareProposals is an empty array for the next batch.
 	spareProposals []proposal
 	// isBatchDue is set if batched does not wait for env.PhaseBatch.
@@ -44,6 +46,11 @@ type proposal struct {
 	done    func(shard.Result)
 	// isCrossShard is set if applying the command adds a prepared write.
 	isCrossShard bool
+}
+
+type fullBatch struct {
+	builder   shard.EntryBuilder
+	proposals []proposal
 }
 
 // proposedEntry is an entry of the current term that is not yet applied.
@@ -122,7 +129,10 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 	}
 	replica.host.proposalBytes += proposer.batch.GetSize() - previousSize
 	if proposer.batch.GetSize() >= maxBatchBytes {
-		proposer.proposeBatch()
+		if proposer.proposeBatch(); len(proposer.batched) > 0 {
+			proposer.fullBatches = append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched})
+			proposer.batch, proposer.batched = shard.EntryBuilder{}, nil
+		}
 	}
 	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
 	if host := replica.host; added.write == nil || added.isCrossShard {
@@ -136,7 +146,7 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 func (replica *Replica) closeBatch() {
 	replica.prefetchState()
 	if leadership := replica.leadership; leadership != nil {
-		leadership.proposer.isBatchDue = len(leadership.proposer.batched) > 0
+		leadership.proposer.isBatchDue = leadership.proposer.hasCommands()
 	}
 	replica.markChanged()
 }
@@ -149,33 +159,49 @@ func (proposer *proposer) proposeBatch() {
 	case !replica.host.Clock.HasReference():
 		replica.host.Loop.Schedule(tickInterval, replica.markChanged)
 	default:
-		proposer.proposeEntry(proposer.finishEntry())
+		for index := range proposer.fullBatches {
+			full := &proposer.fullBatches[index]
+			proposer.proposeEntry(proposer.stampBatch(&full.builder, full.proposals))
+		}
+		if proposer.fullBatches, proposer.isBatchDue = nil, false; proposer.hasProposal() {
+			proposer.proposeEntry(proposer.finishEntry())
+		}
 	}
+}
+
+func (proposer *proposer) hasCommands() bool {
+	return len(proposer.batched) > 0 || len(proposer.fullBatches) > 0
 }
 
 func (proposer *proposer) hasProposal() bool {
 	return proposer.replica.raft.GetTransferTarget() == 0 &&
-		(len(proposer.batched) > 0 || proposer.requestedTimestamp > proposer.replica.highestLogTimestamp)
+		(proposer.hasCommands() || proposer.requestedTimestamp > proposer.replica.highestLogTimestamp)
 }
 
-// finishEntry stamps the batch, registers its proposals and returns the entry's data.
+// finishEntry returns the batch as an entry's data, and starts the next batch.
 func (proposer *proposer) finishEntry() []byte {
+	proposals := proposer.batched
+	if len(proposals) > 0 {
+		proposer.batched, proposer.spareProposals, proposer.isBatchDue = slices.Grow(proposer.spareProposals, len(proposals)), nil, false
+	}
+	return proposer.stampBatch(&proposer.batch, proposals)
+}
+
+// stampBatch stamps the commands of builder, registers their proposals and returns the entry's data.
+func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []proposal) []byte {
 	replica := proposer.replica
 	host := replica.host
 	first := max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1,
-		proposer.batch.GetMinTimestamp(), proposer.requestedTimestamp)
-	count := len(proposer.batched)
+		builder.GetMinTimestamp(), proposer.requestedTimestamp)
+	count := len(proposals)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
 	host.Clock.Observe(replica.highestLogTimestamp)
 	host.stats.ProposedEntries++
 	host.stats.ProposedCommands += uint64(count)
 	if count > 0 {
-		proposer.proposed = append(proposer.proposed, proposedEntry{
-			firstTimestamp: first, proposals: proposer.batched, byteCount: proposer.batch.GetSize(),
-		})
-		proposer.batched, proposer.spareProposals, proposer.isBatchDue = slices.Grow(proposer.spareProposals, count), nil, false
+		proposer.proposed = append(proposer.proposed, proposedEntry{firstTimestamp: first, proposals: proposals, byteCount: builder.GetSize()})
 	}
-	return proposer.batch.Finish(first)
+	return builder.Finish(first)
 }
 
 // proposeEntry appends data to the log of a leader that is not transferring its leadership.
@@ -249,9 +275,9 @@ func (proposer *proposer) failProposals() {
 		failAll(entry.proposals,
 			replica.newRoutingError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "lost its leadership after logging the write"))
 	}
-	if len(proposer.batched) > 0 {
-		replica.host.proposalBytes -= proposer.batch.GetSize()
-		failAll(proposer.batched, replica.newNotLeaderError())
+	for _, unproposed := range append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched}) {
+		replica.host.proposalBytes -= unproposed.builder.GetSize()
+		failAll(unproposed.proposals, replica.newNotLeaderError())
 	}
 	for _, deferred := range proposer.deferred {
 		replica.host.proposalBytes -= deferred.byteCount
