@@ -1,15 +1,19 @@
 # A node exits if another program fills its disk
 
-State: open
+State: fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
-**How it showed:** With no byte free, a follower's log had to grow, and the node stopped with ENOSPC.
+**How it showed:** With no byte free, a follower's log had to grow, and the node stopped with ENOSPC. The same admission named a read error
+in a compaction as a second cause of exits. That one is refuted: the node keeps running and rebuilds the replica.
 
-**Cause:** The log's reserve is kept only from the node's own tables, and a failed write to the log is fatal.
+**Cause:** The log's reserve is kept only from the node's own tables, and every failed write to the log was fatal.
 
-**What is left:** No fix was attempted. The same admission named a read error in a compaction as a second cause of exits. That one is
-refuted: the node keeps running and rebuilds the replica.
+**Fix:** The log repeats a write that found the disk full every 100 ms. Meanwhile it acknowledges nothing, and the node hands over its
+leaderships as for a stalled disk. A failed sync still stops the node, even with ENOSPC, because the kernel may have dropped the pages. A
+node still needs a little free space to start, and to record a removed or corrupt replica.
 
-**Test:** `TestNodeOutlastsADiskThatAnotherProgramHasFilled` in `internal/store`, and TestReadErrorInACompactionStopsNoNode beside it for
-the refuted part.
+**Test:** `TestLogWaitsForDiskSpace`, `TestNodeOutlastsADiskThatAnotherProgramHasFilled` and `TestReadErrorInACompactionStopsNoNode` in
+`internal/store`.
+
+**Cost:** The node stays live, so its shards refuse puts until it has space or is stopped.

@@ -123,21 +123,22 @@ func (log *Log) takeSpare() *segment {
 func (log *Log) createSegmentFile(first *batch) error {
 	fileSystem, created := log.options.FS, first.segment
 	sparePath := log.getPath(created.header.Number, spareSuffix)
-	var err error
+	openFile := fileSystem.Create
 	if first.spare != nil {
-		sparePath = log.getPath(first.spare.header.Number, spareSuffix)
-		created.file, err = fileSystem.Open(sparePath)
-	} else {
-		created.file, err = fileSystem.Create(sparePath)
+		sparePath, openFile = log.getPath(first.spare.header.Number, spareSuffix), fileSystem.Open
 	}
-	if err != nil {
-		return err
+	if created.file == nil { // An attempt that found the disk full may have opened it.
+		file, err := openFile(sparePath)
+		if err != nil {
+			return markNoSpace(err)
+		}
+		created.file = file
 	}
 	if err := writeDurably(created.file, first.buffer, 0); err != nil {
 		return err
 	}
 	if err := fileSystem.Rename(sparePath, log.getPath(created.header.Number, segmentSuffix)); err != nil {
-		return err
+		return markNoSpace(err)
 	}
 	return fileSystem.SyncDirectory(log.options.Directory)
 }

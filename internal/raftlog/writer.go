@@ -1,8 +1,11 @@
 package raftlog
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
@@ -24,6 +27,20 @@ const (
 	minBufferBytes = 64 << 10
 )
 
+// spaceRetryDelay separates the attempts to write a batch to a full disk.
+const spaceRetryDelay = 100 * time.Millisecond
+
+// errNoSpace marks a write that found the disk full. Repeating it rewrites all its bytes, which is safe. A failed
+// sync, even with ENOSPC, may have dropped other changes, and is never repeated.
+var errNoSpace = errors.New("the batch does not fit")
+
+func markNoSpace(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, io.ErrShortWrite) {
+		return fmt.Errorf("%w: %w", errNoSpace, err)
+	}
+	return err
+}
+
 // batch is one write and sync. It belongs to the writing task from submitBatch to finishBatch.
 type batch struct {
 	segment *segment
@@ -34,6 +51,8 @@ type batch struct {
 	// spare is the file that a new segment overwrites, or nil.
 	spare *segment
 	err   error
+	// isRetry avoids a direct write, which does not say why it was short.
+	isRetry bool
 	// These are bound once, so that a reused batch allocates nothing.
 	writeTask, finishCallback func()
 	finishWrite               func(error)
@@ -88,7 +107,7 @@ func (log *Log) startBatch(segment *segment) *batch {
 		next = log.newBatch()
 	}
 	log.lastSequence++
-	next.segment, next.offset, next.spare = segment, segment.length, nil
+	next.segment, next.offset, next.spare, next.isRetry = segment, segment.length, nil, false
 	next.header = batchHeader{salt: segment.header.Salt, sequence: log.lastSequence, lowestTimestamp: hlc.MaxTimestamp}
 	next.buffer = next.buffer[:0]
 	if next.offset == 0 {
@@ -102,7 +121,7 @@ func (log *Log) startBatch(segment *segment) *batch {
 
 func (log *Log) newBatch() *batch {
 	created := &batch{buffer: make([]byte, 0, min(minBufferBytes, log.options.SegmentBytes))}
-	created.finishWrite = func(err error) { log.finishBatch(created, err) }
+	created.finishWrite = func(err error) { log.finishBatch(created, markNoSpace(err)) }
 	created.finishCallback = func() { log.finishBatch(created, created.err) }
 	created.writeTask = func() {
 		var isStarted bool
@@ -161,7 +180,7 @@ func (log *Log) writeBatch(batch *batch) (isStarted bool, err error) {
 		return false, log.createSegmentFile(batch)
 	}
 	data := log.appendExtension(batch)
-	if file, isDirect := batch.segment.file.(env.DirectFile); isDirect && file.StartDirectWrite(data, batch.offset, batch.finishWrite) {
+	if file, isDirect := batch.segment.file.(env.DirectFile); isDirect && !batch.isRetry && file.StartDirectWrite(data, batch.offset, batch.finishWrite) {
 		return true, nil
 	}
 	return false, writeDurably(batch.segment.file, data, batch.offset)
@@ -183,12 +202,18 @@ func (log *Log) appendExtension(batch *batch) []byte {
 
 func writeDurably(file env.File, data []byte, offset int64) error {
 	if _, err := file.WriteAt(data, offset); err != nil {
-		return err
+		return markNoSpace(err)
 	}
 	return file.Sync()
 }
 
 func (log *Log) finishBatch(batch *batch, err error) {
+	if errors.Is(err, errNoSpace) && !log.hasFailed && !log.isClosed {
+		// The node's peers see a stalled disk meanwhile.
+		batch.isRetry = true
+		log.options.Loop.Schedule(spaceRetryDelay, func() { log.options.Executor.Submit(env.TaskLog, batch.writeTask) })
+		return
+	}
 	if err != nil || log.isClosed {
 		// isWriting stays set: nothing is written after a failure, and GetSyncDelay keeps growing.
 		log.reportFailure(fmt.Errorf("write log segment %d at offset %d: %w", batch.segment.header.Number, batch.offset, err))

@@ -90,10 +90,7 @@ func TestNodeOutlastsADiskThatAnotherProgramHasFilled(t *testing.T) {
 		cluster.sendToLeader(deletion)
 	}
 	cluster.world.RunFor(time.Second)
-	for _, failure := range failures {
-		require.Contains(t, failure, syscall.ENOSPC.Error())
-	}
-	assert.Empty(knownbug.ExpectFailure(t, "foreign-full-disk-exit"), failures)
+	assert.Empty(t, failures)
 }
 
 func TestReadErrorInACompactionStopsNoNode(t *testing.T) {
