@@ -285,9 +285,14 @@ func (manifest *Manifest) GetRemovedReplicaID(shardID uint64) uint64 {
 
 // IsReferenced reports whether a checkpoint includes the table.
 func (manifest *Manifest) IsReferenced(number table.Number) bool {
+	return manifest.GetReferenceCount(number) > 0
+}
+
+// GetReferenceCount returns the number of checkpoints that include the table.
+func (manifest *Manifest) GetReferenceCount(number table.Number) int {
 	manifest.stateMutex.Lock()
 	defer manifest.stateMutex.Unlock()
-	return manifest.referenceCounts[number] > 0
+	return manifest.referenceCounts[number]
 }
 
 // Close closes the file. Later commits fail.

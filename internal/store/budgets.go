@@ -27,6 +27,10 @@ type Budgets struct {
 	CompactionCount int
 	// SnapshotBytesPerSecond bounds the compressed snapshots that the node sends.
 	SnapshotBytesPerSecond int64
+	// SnapshotCount is how many snapshots the node sends at once, or zero for the maximum. Each holds copies of its largest row.
+	SnapshotCount int
+	// OpenTableCount is lsm.Options.MaxOpenFiles.
+	OpenTableCount int
 	// ScrubPeriod is the time in which the node verifies the checksums of all its tables.
 	ScrubPeriod time.Duration
 }
@@ -48,6 +52,7 @@ func DivideMemory(memoryBytes int64) Budgets {
 		SegmentBytes:           min(writeBufferBytes/8, 64<<20),
 		CompactionCount:        2,
 		SnapshotBytesPerSecond: DefaultSnapshotBytesPerSecond,
+		SnapshotCount:          int(min(max(memoryBytes/(64<<20), 2), maxRunningSnapshotCount)),
 		ScrubPeriod:            7 * 24 * time.Hour,
 	}
 }

@@ -28,6 +28,9 @@ type incomingSnapshot struct {
 	metadata                           []byte
 	erasedThrough, unresolvedWatermark hlc.Timestamp
 	writer                             *lsm.SnapshotWriter
+	// partialData is the data that the next chunk continues.
+	partialData  []byte
+	isFromLeader bool
 	// timeout is nil while a task uses the writer.
 	timeout env.Timer
 	// earlyChunks holds, by sequence, the handlers of chunks that arrived before their turn.
@@ -65,7 +68,15 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 		if snapshot.writer.SetMetadata(snapshot.metadata); len(chunk.Data) == 0 {
 			return nil
 		}
-		data, err := minlz.Decode(nil, chunk.Data)
+		compressed := chunk.Data
+		if chunk.IsDataPartial || snapshot.partialData != nil {
+			compressed, snapshot.partialData = append(snapshot.partialData, chunk.Data...), nil
+		}
+		if chunk.IsDataPartial {
+			snapshot.partialData = compressed
+			return nil
+		}
+		data, err := minlz.Decode(nil, compressed)
 		if err != nil {
 			return err
 		}
@@ -77,6 +88,9 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 				store.fail(err)
 			}
 			store.abortSnapshot(snapshot)
+			if errors.Is(err, syscall.ENOSPC) && snapshot.isFromLeader {
+				store.discardCorruptTables(snapshot.spec.ShardID)
+			}
 			respond(makeRefusal("write the snapshot: %v", err))
 		case chunk.IsLast:
 			store.installSnapshot(snapshot, respond)
@@ -113,7 +127,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 	}
 	snapshot := &incomingSnapshot{
 		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from), earlyChunks: map[uint64]func(){},
-		state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough), unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
+		isFromLeader: chunk.IsFromLeader, state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough), unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
 		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()},
 	}
 	if reply := store.checkSnapshot(snapshot); reply != nil {
@@ -163,6 +177,21 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the replica first applies a split from its log")
 	}
 	return nil
+}
+
+// discardCorruptTables makes room for the snapshot that rebuilds a corrupt replica. Its tables serve nothing, but stay
+// while the disk has room, or while no leader shows that the shard does without them.
+func (store *Store) discardCorruptTables(id identity.ShardID) {
+	local := store.shardsByID[id]
+	if local == nil || local.corruption == nil || local.isBusy {
+		return
+	}
+	local.isBusy = true
+	store.runTask(env.TaskFlush, func() error { return store.engine.DiscardTables(id) }, func(err error) {
+		if local.isBusy = false; err != nil {
+			store.options.Logger.Error("cannot remove the tables of a corrupt replica", "shard", id, "error", err)
+		}
+	})
 }
 
 func (store *Store) abortSnapshot(snapshot *incomingSnapshot) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -18,10 +19,17 @@ import (
 
 const (
 	maxRunningSnapshotCount = 8
-	snapshotChunkBytes      = 256 << 10
+	// snapshotChunkBytes bounds the metadata and data of a chunk, whatever the size of a row. The windows of all
+	// transfers then take 4 s at the lowest rate limit, well within snapshotChunkTimeout.
+	snapshotChunkBytes = 256 << 10
 	// snapshotWindow is the number of unanswered chunks, with which reading, sending and writing overlap.
-	snapshotWindow       = 4
-	snapshotChunkTimeout = 10 * time.Second
+	snapshotWindow = 4
+	// A transfer has that window only while its chunks are answered within maxPipelinedRoundTrip. Otherwise they
+	// would wait behind each other on a slow link until they time out.
+	maxPipelinedRoundTrip = time.Second
+	snapshotChunkTimeout  = 10 * time.Second
+	// snapshotResendDelay is the wait after the transport's queue had no room for a chunk.
+	snapshotResendDelay = 20 * time.Millisecond
 	// snapshotRetryDelay separates the attempts for one follower.
 	snapshotRetryDelay = 200 * time.Millisecond
 	// snapshotCatchUpTime is how long the log is kept for a follower that has installed a snapshot.
@@ -44,12 +52,16 @@ type outgoingSnapshot struct {
 	isStarted      bool
 	reader         *lsm.SnapshotReader
 	unsentMetadata []byte
+	// unsentData is the rest of the reader's last chunk, which ends the snapshot if isReaderDone is set.
+	unsentData   []byte
+	isReaderDone bool
 	// chunk is the next one to send, without its data. It is nil after the last.
 	chunk *storepb.SnapshotChunk
 	// unansweredCount includes the chunk that is being read.
 	unansweredCount int
-	// isAccepted is set by the first reply. While isReading is set, a task uses the reader.
-	isAccepted, isReading, isFinished bool
+	isPipelined     bool
+	// While isReading is set, a task uses the reader.
+	isReading, isFinished bool
 }
 
 func (store *Store) queueSnapshot(leader *replica.Replica, follower identity.ReplicaID) {
@@ -87,13 +99,14 @@ func (store *Store) startSnapshots() {
 			store.retireSnapshot(transfer, false)
 		case leader.GetCheckpointState().Descriptor.Generation != leader.GetState().Descriptor.Generation:
 			leader.RequestCheckpoint()
-		case outgoing.runningCount < maxRunningSnapshotCount:
+		case outgoing.runningCount < cmp.Or(store.options.Budgets.SnapshotCount, maxRunningSnapshotCount):
 			outgoing.runningCount++
 			tree := leader.GetMachine().GetTree()
 			erasedThrough := tree.GetErasedThrough()
 			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
+				IsFromLeader: leader.IsLeader(),
 			}
 			store.readSnapshotChunk(transfer)
 		}
@@ -111,12 +124,23 @@ func (transfer *outgoingSnapshot) fillChunk(chunk *storepb.SnapshotChunk) (err e
 	}
 	length := min(len(transfer.unsentMetadata), snapshotChunkBytes)
 	chunk.Metadata, transfer.unsentMetadata = transfer.unsentMetadata[:length], transfer.unsentMetadata[length:]
-	if len(transfer.unsentMetadata) == 0 {
-		if chunk.Data, chunk.IsLast, err = transfer.reader.ReadChunk(snapshotChunkBytes); err == nil {
-			chunk.Data, err = minlz.Encode(nil, chunk.Data, minlz.LevelFastest)
+	if len(transfer.unsentMetadata) > 0 {
+		return nil
+	}
+	if len(transfer.unsentData) == 0 {
+		var data []byte
+		if data, transfer.isReaderDone, err = transfer.reader.ReadChunk(snapshotChunkBytes); err != nil {
+			return err
+		}
+		if transfer.unsentData, err = minlz.Encode(nil, data, minlz.LevelFastest); err != nil {
+			return err
 		}
 	}
-	return err
+	length = min(len(transfer.unsentData), snapshotChunkBytes-length)
+	chunk.Data, transfer.unsentData = transfer.unsentData[:length], transfer.unsentData[length:]
+	chunk.IsDataPartial = len(transfer.unsentData) > 0
+	chunk.IsLast = transfer.isReaderDone && !chunk.IsDataPartial
+	return nil
 }
 
 // closeReader releases the checkpoint of a finished transfer, unless a task still reads it.
@@ -130,7 +154,7 @@ func (transfer *outgoingSnapshot) closeReader() {
 // readSnapshotChunk reads and sends the next chunk, if the window has room for it.
 func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 	chunk := transfer.chunk
-	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || chunk.Sequence > 0 && !transfer.isAccepted {
+	if chunk == nil || transfer.isReading || transfer.unansweredCount == snapshotWindow || transfer.unansweredCount > 0 && !transfer.isPipelined {
 		return
 	}
 	transfer.isReading, transfer.chunk = true, nil
@@ -147,7 +171,7 @@ func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 			outgoing, now := &store.outgoing, store.options.Loop.GetMonotonicTime()
 			sendTime := max(outgoing.nextSendTime, now)
 			outgoing.nextSendTime = sendTime + time.Duration(int64(chunk.SizeVT())*int64(time.Second)/store.options.Budgets.SnapshotBytesPerSecond)
-			store.options.Loop.Schedule(sendTime-now, func() { store.sendSnapshotChunk(transfer, chunk) })
+			store.options.Loop.Schedule(sendTime-now, func() { store.sendSnapshotChunk(transfer, chunk, sendTime) })
 			if !chunk.IsLast {
 				transfer.chunk = &storepb.SnapshotChunk{ShardId: chunk.ShardId, TransferId: chunk.TransferId, Sequence: chunk.Sequence + 1}
 				store.readSnapshotChunk(transfer)
@@ -156,15 +180,21 @@ func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 	})
 }
 
-func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk) {
+// sendSnapshotChunk sends chunk, whose first attempt is at sendTime.
+func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb.SnapshotChunk, sendTime time.Duration) {
 	if transfer.isFinished {
 		return
 	}
-	store.stats.SentSnapshotBytes += uint64(len(chunk.Data))
 	node := transfer.follower.GetNode()
 	snapshotMethod.Call(store.options.Endpoint, node, chunk, snapshotChunkTimeout, func(reply *storepb.SnapshotReply, err error) {
+		elapsed, isDelivered := store.options.Loop.GetMonotonicTime()-sendTime, !errors.Is(err, rpc.ErrNotDelivered)
+		if isDelivered {
+			store.stats.SentSnapshotBytes += uint64(len(chunk.Data))
+		}
 		switch {
 		case transfer.isFinished:
+		case !isDelivered && elapsed < snapshotChunkTimeout && store.options.Liveness.IsLive(node):
+			store.options.Loop.Schedule(snapshotResendDelay, func() { store.sendSnapshotChunk(transfer, chunk, sendTime) })
 		case err != nil:
 			store.finishSnapshot(transfer, err)
 		case reply.IsComplete:
@@ -176,7 +206,7 @@ func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb
 		case transfer.leader.IsClosed():
 			store.finishSnapshot(transfer, errors.New("the sending replica was closed"))
 		default:
-			transfer.isAccepted = true
+			transfer.isPipelined = chunk.Sequence > 0 && elapsed < maxPipelinedRoundTrip
 			transfer.unansweredCount--
 			store.readSnapshotChunk(transfer)
 		}

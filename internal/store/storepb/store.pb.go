@@ -38,8 +38,12 @@ type SnapshotChunk struct {
 	// In the first chunk: the erasure watermark of the sender's files.
 	ErasedThrough uint64 `protobuf:"fixed64,5,opt,name=erased_through,json=erasedThrough,proto3" json:"erased_through,omitempty"`
 	// From the chunk that completes the metadata on.
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
-	IsLast        bool   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Data []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	// The next chunk continues data. Their concatenation is one compressed chunk of the snapshot stream.
+	IsDataPartial bool `protobuf:"varint,10,opt,name=is_data_partial,json=isDataPartial,proto3" json:"is_data_partial,omitempty"`
+	IsLast        bool `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// In the first chunk: the sender leads the shard.
+	IsFromLeader  bool `protobuf:"varint,11,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,9 +134,23 @@ func (x *SnapshotChunk) GetData() []byte {
 	return nil
 }
 
+func (x *SnapshotChunk) GetIsDataPartial() bool {
+	if x != nil {
+		return x.IsDataPartial
+	}
+	return false
+}
+
 func (x *SnapshotChunk) GetIsLast() bool {
 	if x != nil {
 		return x.IsLast
+	}
+	return false
+}
+
+func (x *SnapshotChunk) GetIsFromLeader() bool {
+	if x != nil {
+		return x.IsFromLeader
 	}
 	return false
 }
@@ -528,7 +546,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\"internal/shard/shardpb/shard.proto\"\xa4\x02\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\"internal/shard/shardpb/shard.proto\"\xf2\x02\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -538,8 +556,11 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x14unresolved_watermark\x18\t \x01(\x06R\x13unresolvedWatermark\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12%\n" +
 	"\x0eerased_through\x18\x05 \x01(\x06R\rerasedThrough\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\a \x01(\bR\x06isLast\"J\n" +
+	"\x04data\x18\x06 \x01(\fR\x04data\x12&\n" +
+	"\x0fis_data_partial\x18\n" +
+	" \x01(\bR\risDataPartial\x12\x17\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLast\x12$\n" +
+	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\"J\n" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
