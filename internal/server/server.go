@@ -13,7 +13,6 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -145,11 +144,11 @@ func (server *Server) setBudgets(budgetBytes int64) {
 }
 
 func (server *Server) serveListener(ctx context.Context, listener net.Listener) error {
-	var descriptorLimit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptorLimit); err != nil {
-		return fmt.Errorf("read the limit of open files: %w", err)
+	descriptorLimit, err := getDescriptorLimit()
+	if err != nil {
+		return err
 	}
-	peerListener, clientListener := transport.SplitListener(listener, int(descriptorLimit.Cur), server.logger)
+	peerListener, clientListener := transport.SplitListener(listener, descriptorLimit, server.logger)
 	peerListener = server.recordContacts(peerListener)
 	router := newClientRouter(clientListener, server.config.Credentials.NewServerConfig())
 	go router.run(ctx)
@@ -170,7 +169,7 @@ func (server *Server) serveListener(ctx context.Context, listener net.Listener) 
 		}
 	}
 	server.setStartupReason("it is reading its files")
-	if err := server.startNode(ctx, peerListener); err != nil {
+	if err := server.startNode(ctx, peerListener, descriptorLimit); err != nil {
 		return err
 	}
 	server.node.Directory.SetAddressChecker(server.makeAddressChecker(ctx))
@@ -222,7 +221,7 @@ func (server *Server) failNode(cause error) {
 }
 
 // startNode recovers the node from its files. The loop does not run yet.
-func (server *Server) startNode(ctx context.Context, peerListener net.Listener) (err error) {
+func (server *Server) startNode(ctx context.Context, peerListener net.Listener, descriptorLimit int) (err error) {
 	config, stored := &server.config, *server.identity.Load()
 	if server.loop, err = osenv.NewLoop(); err != nil {
 		return err
@@ -257,8 +256,8 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener) 
 	nodeConfig := node.Config{
 		Identity: node.Identity{ClusterID: stored.ClusterID, NodeID: stored.NodeID},
 		Address:  config.AdvertiseAddress, Zone: config.Zone, DataDirectory: config.DataDirectory,
-		MemoryBytes: GetStoreMemoryBytes(config.MemoryBytes),
-		History:     config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
+		Budgets: makeStoreBudgets(config.MemoryBytes, descriptorLimit),
+		History: config.History, ErasureDeadline: config.ErasureDeadline, RecoveryTimeout: config.RecoveryTimeout,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
 		OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
