@@ -16,9 +16,9 @@ const maxBatchBytes = 512 << 10
 
 // proposer turns the commands of one leadership into entries, and answers them.
 type proposer struct {
-	replica  *Replica
-	batch    shard.EntryBuilder
-	batched  []proposal
+	replica *Replica
+	batch   shard.EntryBuilder
+	batched []proposal
 	// fullBatches precede batch. They reached maxBatchBytes while no entry could be proposed, as during a transfer.
 	fullBatches []fullBatch
 	proposed    []proposedEntry
