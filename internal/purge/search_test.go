@@ -65,7 +65,7 @@ func TestSearchReadsFewReceiptsBeyondItsPage(t *testing.T) {
 		cluster.now = cluster.now.Add(time.Second)
 		receipt := &shardpb.Receipt{CommitTimestamp: uint64(cluster.now)}
 		for index := range spanCount {
-			receipt.Spans = append(receipt.Spans, pb.NewSpan(makePrefixSpan(fmt.Sprintf("t/%08190d", index))))
+			receipt.Spans = append(receipt.Spans, pb.NewSpan(makePrefixSpan(fmt.Sprintf("t/%08190d", 2*index))))
 		}
 		cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{Mutations: makeReceiptRows(receipt)})
 	}
