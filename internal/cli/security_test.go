@@ -27,6 +27,10 @@ type secureCluster struct {
 }
 
 func startSecureCluster(t *testing.T) secureCluster {
+	return startSecureClusterWithOptions(t, local.Options{SplitKeys: [][]byte{[]byte("chat/m")}})
+}
+
+func startSecureClusterWithOptions(t *testing.T, options local.Options) secureCluster {
 	directory := filepath.Join(t.TempDir(), "certs")
 	offline := commandRunner{t, []string{"--certs-dir", directory}}
 	offline.requireExit(exitSuccess, "cert", "create-ca")
@@ -34,7 +38,8 @@ func startSecureCluster(t *testing.T) secureCluster {
 	for _, user := range []string{"admin", "app", "scraper", "guest"} {
 		offline.requireExit(exitSuccess, "cert", "create-client", user)
 	}
-	cluster := localtest.StartCluster(t, local.Options{CertsDirectory: directory, SplitKeys: [][]byte{[]byte("chat/m")}})
+	options.CertsDirectory = directory
+	cluster := localtest.StartCluster(t, options)
 	runner := newCommandRunner(t, cluster)
 	runner.globalArguments = append(runner.globalArguments, offline.globalArguments...)
 	return secureCluster{cluster, runner, directory}

@@ -46,6 +46,14 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 	if denial != nil && (denial.Code != pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED || server.authorizer.AuthorizeRequest(caller, scan) != nil) {
 		return nil, denial
 	}
+	if denial == nil {
+		var err error
+		if denial, err = service.checkHoldSplits(ctx, request); err != nil {
+			return nil, err
+		} else if denial != nil && request.DurationSeconds == 0 { // An expiring hold continues as a reader's, which causes no split.
+			return nil, denial
+		}
+	}
 	hold, err := callDirectory(ctx, server, func(done func(*pb.Hold, *pb.Error)) {
 		server.node.Purges.CreateHold(request, purge.HoldOwner{Principal: caller.Name, IsReader: denial != nil}, done)
 	})
