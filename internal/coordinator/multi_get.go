@@ -12,8 +12,13 @@ import (
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
-// maxHeldMultiGetBytes limits Coordinator.multiGetBytes. Only a multi-get above maxSmallMultiGetBytes is refused for it.
-const maxHeldMultiGetBytes, maxSmallMultiGetBytes = 4 * pb.MaxMultiGetBytes, 32 << 10
+// maxSmallMultiGetBytes is what a multi-get may hold whatever getMultiGetLimit says.
+const maxSmallMultiGetBytes = 32 << 10
+
+// getMultiGetLimit returns the limit of multiGetBytes: an eighth of the store's memory, within one and four largest results.
+func (coordinator *Coordinator) getMultiGetLimit() int {
+	return int(min(max(8*coordinator.options.Store.GetBudgets().ReadResultBytes, pb.MaxMultiGetBytes), 4*pb.MaxMultiGetBytes))
+}
 
 // sortedKeys is a keySet of distinct keys.
 type sortedKeys [][]byte
@@ -117,9 +122,9 @@ func (get *multiGet) addPage(part keyspan.Span, response *coordinatorpb.ShardRes
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
 			"the rows of keys have at least %d bytes, above the limit of %d; request fewer keys", get.byteCount, pb.MaxMultiGetBytes)
 	}
-	if get.byteCount > maxSmallMultiGetBytes && coordinator.multiGetBytes > maxHeldMultiGetBytes {
+	if limitBytes := coordinator.getMultiGetLimit(); get.byteCount > maxSmallMultiGetBytes && coordinator.multiGetBytes > limitBytes {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the multi-gets on node %d hold %d bytes, above the limit of %d",
-			coordinator.options.NodeID, coordinator.multiGetBytes, maxHeldMultiGetBytes)
+			coordinator.options.NodeID, coordinator.multiGetBytes, limitBytes)
 	}
 	return nil
 }

@@ -98,3 +98,6 @@ func (store *Store) HasReplicas() bool {
 	}
 	return false
 }
+
+// GetBudgets returns the node's limits.
+func (store *Store) GetBudgets() Budgets { return store.options.Budgets }

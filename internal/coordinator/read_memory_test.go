@@ -1,0 +1,59 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+func (cluster *testCluster) putLargeValue(key string) {
+	put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Value: make([]byte, pb.MaxValueBytes)}}}
+	cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: put})
+}
+
+// countRefusals starts count copies of request at once, and returns how many are refused as overloaded.
+func (cluster *testCluster) countRefusals(target *testNode, request *pb.Request, count int) (refusalCount int) {
+	var waits []func() *pb.Response
+	for range count {
+		waits = append(waits, cluster.startRequest(target, request))
+	}
+	for _, wait := range waits {
+		if failure := wait().Error; failure != nil {
+			require.Equal(cluster.t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code, failure.Message)
+			refusalCount++
+		}
+	}
+	return refusalCount
+}
+
+func TestUnfinishedMultiGetsHoldAShareOfTheMemory(t *testing.T) {
+	cluster := startCluster(t, 1, "m")
+	cluster.putLargeValue("a")
+	cluster.putLargeValue("b")
+	// A page ends after one such row, so each call holds its first while it reads the second.
+	request := &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: [][]byte{[]byte("a"), []byte("b")}}}
+	leader, _ := cluster.findLeader("a")
+	require.Zero(t, cluster.countRefusals(leader, request, 3))
+	require.Positive(t, cluster.countRefusals(leader, request, 12))
+}
+
+func TestForwardedGetsReserveMemoryForTheirRows(t *testing.T) {
+	const getCount = 256 << 20 / pb.MaxValueBytes // Their rows take all of the node's memory.
+	cluster := startCluster(t, 1)
+	cluster.putLargeValue("a")
+	leader, _ := cluster.findLeader("a")
+	gateway := cluster.getNextNode(leader)
+	leader.process.Pause()
+	for range getCount {
+		cluster.startRequest(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte("a")}})
+	}
+	cluster.waitUntil(func() bool {
+		stats := gateway.Coordinator.GetStats()
+		return stats.ActiveRequestCount+int(stats.RefusedCount) >= getCount
+	})
+	assert.Less(knownbug.ExpectFailure(t, "forwarded-read-memory"), gateway.Coordinator.GetStats().ActiveRequestCount, getCount)
+}
