@@ -57,3 +57,28 @@ func TestForwardedGetsReserveMemoryForTheirRows(t *testing.T) {
 	})
 	assert.Less(knownbug.ExpectFailure(t, "forwarded-read-memory"), gateway.Coordinator.GetStats().ActiveRequestCount, getCount)
 }
+
+func TestQueuedVersionScansAreBounded(t *testing.T) {
+	const scanCount = 200
+	cluster := startCluster(t, 1)
+	put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("a")}}}
+	commit := cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: put}).Write.CommitTimestamp
+	leader, shardID := cluster.findLeader("a")
+	request := &pb.ScanVersionsRequest{Span: newUnboundedSpan(), StartTimestamp: commit, ReadTimestamp: commit}
+	for range 2 { // The second round shows that the first has released everything.
+		var servedCount, refusedCount int
+		leader.process.Post(func() {
+			for range scanCount {
+				leader.Store.ScanVersions(shardID, request.Span.GetKeySpan(), request, func(_ *pb.ScanVersionsResponse, failure *pb.Error) {
+					if failure == nil {
+						servedCount++
+					} else if assert.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code) {
+						refusedCount++
+					}
+				})
+			}
+		})
+		cluster.waitUntil(func() bool { return servedCount+refusedCount == scanCount })
+		require.Equal(t, 32, servedCount)
+	}
+}

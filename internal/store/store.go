@@ -68,8 +68,8 @@ type Options struct {
 
 // Store is the set of replicas on one node.
 type Store struct {
-	// usageEstimateCount is the number of estimates on the executor.
-	usageEstimateCount int
+	// usageEstimateCount and versionScanCount are the numbers of those tasks on the executor.
+	usageEstimateCount, versionScanCount int
 
 	options   Options
 	log       *raftlog.Log

@@ -12,27 +12,48 @@ import (
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
+// maxVersionScanCount bounds the wait of the size checks of purges, which use the same workers, and the work that
+// outlives its callers.
+const maxVersionScanCount = 32
+
 // ScanVersions reads one page of request from span, the part of it that the shard holds. done runs on the loop.
 func (store *Store) ScanVersions(id identity.ShardID, span keyspan.Span, request *pb.ScanVersionsRequest,
 	done func(*pb.ScanVersionsResponse, *pb.Error),
 ) {
-	inspectVersions(store, id, span, hlc.Timestamp(request.ReadTimestamp), done, func(machine *shard.Machine) (*pb.ScanVersionsResponse, error) {
+	isQueued := false
+	admit := func() *pb.Error {
+		if isQueued = store.versionScanCount < maxVersionScanCount; !isQueued {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "node %d has %d version scans in progress", store.options.NodeID, maxVersionScanCount)
+		}
+		store.versionScanCount++
+		return nil
+	}
+	finish := func(page *pb.ScanVersionsResponse, failure *pb.Error) {
+		if isQueued {
+			store.versionScanCount--
+		}
+		done(page, failure)
+	}
+	inspectVersions(store, id, span, hlc.Timestamp(request.ReadTimestamp), admit, finish, func(machine *shard.Machine) (*pb.ScanVersionsResponse, error) {
 		return machine.ScanVersions(request, span)
 	})
 }
 
 // HasVersion is Machine.HasVersion. done runs on the loop.
 func (store *Store) HasVersion(id identity.ShardID, key []byte, commit hlc.Timestamp, writeID tombstone.RequestID, done func(bool, *pb.Error)) {
-	inspectVersions(store, id, keyspan.FromKey(key), commit, done, func(machine *shard.Machine) (bool, error) {
+	inspectVersions(store, id, keyspan.FromKey(key), commit, func() *pb.Error { return nil }, done, func(machine *shard.Machine) (bool, error) {
 		return machine.HasVersion(key, commit, writeID)
 	})
 }
 
-// inspectVersions runs read on a worker, once span is readable at timestamp.
+// inspectVersions runs read on a worker, once span is readable at timestamp, unless admit then fails.
 func inspectVersions[Result any](store *Store, id identity.ShardID, span keyspan.Span, timestamp hlc.Timestamp,
-	done func(Result, *pb.Error), read func(*shard.Machine) (Result, error),
+	admit func() *pb.Error, done func(Result, *pb.Error), read func(*shard.Machine) (Result, error),
 ) {
 	store.WaitForTimestamp(id, span, timestamp, func(machine *shard.Machine, failure *pb.Error) {
+		if failure == nil {
+			failure = admit()
+		}
 		if failure != nil {
 			var none Result
 			done(none, failure)
