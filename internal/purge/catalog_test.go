@@ -187,8 +187,8 @@ func TestExpirationRemovesOnlyOlderRowsAndNeverMovesBack(t *testing.T) {
 	watermark := cluster.now
 	expected := runNamed("new")
 	cluster.publishReceipts()
-	cluster.requireWrite(cluster.ServeDirectory, makeExpiration(watermark, nil))
-	_, err := cluster.ServeDirectory(t.Context(), &pb.Request{Write: makeExpiration(watermark-1, nil)})
+	cluster.requireWrite(cluster.ServeDirectory, makeExpiration(watermark, watermark, nil))
+	_, err := cluster.ServeDirectory(t.Context(), &pb.Request{Write: makeExpiration(watermark-1, watermark-1, nil)})
 	require.ErrorContains(t, err, "precondition failed")
 
 	page, err := cluster.List(t.Context(), &pb.ListPurgesRequest{})

@@ -55,7 +55,7 @@ func computeClaimFingerprint(write *pb.WriteRequest, includesValues bool) []byte
 
 // readName sets nameState and calls done, or responds with a failure.
 func (named *namedWrite) readName(done func()) {
-	// The claim is read first: it expires before the receipt, so one of the two is found.
+	// The claim is read first: it is written before the receipt and expires with it, so one of the two is found.
 	named.getRow(claimPrefix, func(row *pb.Row) {
 		claim := new(purgepb.Claim)
 		if named.respondIfFailed(convertDecodeError(claim.UnmarshalVT(row.GetValue()))) {

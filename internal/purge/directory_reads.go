@@ -31,3 +31,20 @@ func (service *Service) findLastRow(span *pb.Span, done func(*pb.Row, *pb.Error)
 		}
 	})
 }
+
+// getRows calls done with the directory's rows of those keys that are present.
+func (service *Service) getRows(keys [][]byte, done func([]*pb.Row, *pb.Error)) {
+	if len(keys) == 0 {
+		done(nil, nil)
+		return
+	}
+	count := min(len(keys), pb.MaxMultiGetKeyCount)
+	service.options.Coordinator.ServeDirectory(&pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys[:count]}}, func(response *pb.Response) {
+		var page pb.ScanResponse
+		if failure := cmp.Or(response.Error, convertDecodeError(page.UnmarshalVT(response.Scan.GetEncodedRows()))); failure != nil {
+			done(nil, failure)
+			return
+		}
+		service.getRows(keys[count:], func(rows []*pb.Row, failure *pb.Error) { done(append(rows, page.Rows...), failure) })
+	})
+}

@@ -1,6 +1,7 @@
 package purge
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"sort"
@@ -9,6 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -63,7 +65,7 @@ func (publisher *publisher) runRound() {
 		return
 	}
 	first, _ := slices.BinarySearch(shardIDs, publisher.lastShardID+1)
-	var rows []*pb.Mutation
+	var receipts []*shardpb.Receipt
 	var onStored []func()
 	roundBytes := 0
 	for _, shardID := range slices.Concat(shardIDs[first:], shardIDs[:first]) {
@@ -77,7 +79,7 @@ func (publisher *publisher) runRound() {
 		})
 		end := start
 		for ; end < len(source.receipts) && roundBytes < maxWriteBytes; end++ {
-			rows = append(rows, makeReceiptRows(source.receipts[end])...)
+			receipts = append(receipts, source.receipts[end])
 			roundBytes += 3 * source.receipts[end].SizeVT()
 		}
 		through := source.receipts[end-1].GetLogTimestamp()
@@ -89,7 +91,7 @@ func (publisher *publisher) runRound() {
 			publisher.service.options.Store.Propose(shardID, &shardpb.Command{Kind: release}, func(shard.Result) {})
 		})
 	}
-	publisher.writeRows(rows, func(failure *pb.Error) {
+	publisher.writeReceipts(receipts, func(failure *pb.Error) {
 		options := &publisher.service.options
 		if failure != nil {
 			options.Logger.Warn("receipts wait for the directory", "error", failure)
@@ -100,11 +102,47 @@ func (publisher *publisher) runRound() {
 			release()
 		}
 		delay := publishInterval
-		if len(rows) == 0 {
+		if len(receipts) == 0 {
 			delay *= 5
 		}
 		options.Loop.Schedule(delay, publisher.runRound)
 	})
+}
+
+// writeReceipts stores the rows of receipts, and writes their claims again. Rows expire by their
+// timestamps, and a claim has to last as long as its receipt.
+func (publisher *publisher) writeReceipts(receipts []*shardpb.Receipt, done func(*pb.Error)) {
+	var claimKeys [][]byte
+	for _, receipt := range receipts {
+		if receipt.Name != "" {
+			claimKeys = append(claimKeys, []byte(claimPrefix+receipt.Name))
+		}
+	}
+	publisher.service.getRows(claimKeys, func(claimRows []*pb.Row, failure *pb.Error) {
+		if failure != nil {
+			done(failure)
+			return
+		}
+		claims := map[string][]byte{}
+		for _, row := range claimRows {
+			claims[string(row.Key)] = row.Value
+		}
+		var rows []*pb.Mutation
+		for _, receipt := range receipts {
+			rows = append(rows, makeReceiptRows(receipt)...)
+			// The claim of a committed write never changes, so this needs no precondition.
+			key, claim := claimPrefix+receipt.Name, new(purgepb.Claim)
+			if claim.UnmarshalVT(claims[key]) == nil && claim.Id != nil && isSameID(claim.Id, receipt.Id) {
+				rows = append(rows, &pb.Mutation{Key: []byte(key), Value: claims[key]})
+			}
+		}
+		publisher.writeRows(rows, done)
+	})
+}
+
+// isNameRow reports whether row is a name or a claim, which shares the write of the receipt before it.
+func isNameRow(row *pb.Mutation) bool {
+	return bytes.HasPrefix(row.Key, []byte(namePrefix)) || bytes.HasPrefix(row.Key, []byte(claimPrefix))
 }
 
 // writeRows stores rows in order. Of two rows with one key in the same write, it keeps the first.
@@ -124,7 +162,7 @@ func (publisher *publisher) writeRows(rows []*pb.Mutation, done func(*pb.Error))
 		return
 	}
 	write, isAdded := new(pb.WriteRequest), map[string]bool{}
-	for writeBytes := 0; len(rows) > 0 && writeBytes < 4*maxWriteBytes; rows = rows[1:] {
+	for writeBytes := 0; len(rows) > 0 && (writeBytes < 4*maxWriteBytes || isNameRow(rows[0])); rows = rows[1:] {
 		if key := string(rows[0].Key); !isAdded[key] {
 			isAdded[key], write.Mutations, writeBytes = true, append(write.Mutations, rows[0]), writeBytes+rows[0].SizeVT()
 		}

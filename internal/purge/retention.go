@@ -99,12 +99,25 @@ func (service *Service) expireRows(elapsed time.Duration) {
 		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
-				request := &pb.Request{Write: makeExpiration(watermark, previous)}
-				serve(request, func(*pb.Response) { service.partialExpiry.startPass(elapsed) })
+				service.expireThrough(watermark, previous, func() { service.partialExpiry.startPass(elapsed) })
 			} else {
 				service.partialExpiry.startPass(elapsed)
 			}
 		})
+	})
+}
+
+// expireThrough removes no row of a receipt that committed above watermark. previous is the row at expiredKey, or nil.
+func (service *Service) expireThrough(watermark hlc.Timestamp, previous *pb.Row, done func()) {
+	if service.isExpiring {
+		return
+	}
+	service.isExpiring = true
+	service.limitCutoffByEarlyRows(pb.NewSpan(makeSpanAfter(earlyPrefix, watermark)), watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
+		if service.isExpiring = false; failure == nil {
+			request := &pb.Request{Write: makeExpiration(watermark, cutoff, previous)}
+			service.options.Coordinator.ServeDirectory(request, func(*pb.Response) { done() })
+		}
 	})
 }
 
@@ -121,7 +134,7 @@ func (service *Service) countExpiredMarks(marks []*pb.Row, elapsed time.Duration
 	return count
 }
 
-// expiryBounds are the watermarks through which all rows, and some receipts, were removed.
+// expiryBounds are the watermarks of the last range delete, and of the last removal of single receipts.
 type expiryBounds struct{ complete, partial hlc.Timestamp }
 
 // parseExpiryBounds takes the row at expiredKey, or nil.
@@ -140,9 +153,10 @@ func (bounds expiryBounds) makeWrite(previous *pb.Row) *pb.WriteRequest {
 	}
 }
 
-// makeExpiration returns the write that removes the rows written at or before watermark. previous is the row at expiredKey, or nil.
-func makeExpiration(watermark hlc.Timestamp, previous *pb.Row) *pb.WriteRequest {
+// makeExpiration returns the write that removes the rows written at or before cutoff, which is at most watermark.
+// previous is the row at expiredKey, or nil.
+func makeExpiration(watermark, cutoff hlc.Timestamp, previous *pb.Row) *pb.WriteRequest {
 	write := expiryBounds{watermark, parseExpiryBounds(previous).partial}.makeWrite(previous)
-	write.RangeDeletes, write.Cutoff = []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, uint64(watermark)
+	write.RangeDeletes, write.Cutoff = []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, uint64(cutoff)
 	return write
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// The rows of the directory shard, as specified in docs/formats/receipts.md. Each is written at or
-// after its purge's first attempt, so one range delete over rowPrefix expires them all by age.
+// The rows of the directory shard, as specified in docs/formats/receipts.md. One range delete
+// over rowPrefix expires them all by age.
 const (
 	rowPrefix         = "purge/"
 	receiptPrefix     = rowPrefix + "receipt/"       // PURGE_ID/PART: shardpb.Receipt, with some of the spans

@@ -61,6 +61,7 @@ type Service struct {
 	// markedThrough has, for each prefix of marks, the last erasure watermark that this node recorded.
 	markedThrough map[string]hlc.Timestamp
 	runningTime   runningTime
+	isExpiring    bool
 	partialExpiry partialExpiry
 	stats         Stats
 }
