@@ -1,6 +1,6 @@
 # The name of a purge of release 0.1.0 keeps a hash of erased values
 
-State: open
+State: unfixable
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -9,7 +9,8 @@ files could confirm a guess.
 
 **Cause:** Claims of format version 1 include the batch's values in their fingerprint, and last as long as the receipt.
 
-**What is left:** No fix was attempted. The hash cannot be converted without the batch. Dropping it would let a rerun with other mutations
-pass for the original.
+**Why there is no fix:** The hash is all that remains of the batch's keys, so it cannot be converted to one without the values. Whatever is
+derived from it and still tells the original batch from another also confirms a guess. Without it, either another batch passes for the original and
+its puts are lost, or the original's rerun is refused. The hash goes when its receipt expires, and no later release writes one.
 
 **Test:** `TestNameOfFormatVersion1KeepsNoHashOfErasedValues` in `internal/simulation`.

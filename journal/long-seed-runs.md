@@ -13,5 +13,6 @@ on many machines still failed about once in 15,000 seeds, and each run found ano
 | Followers received snapshots for ever | A snapshot took longer than the log was kept. | The retention grows with the tables. It can still repeat on a nearly full disk. |
 | A read was unconfirmed | The invariant sampled too rarely, and missed a replica that was verified within one cycle. | It samples after each callback. |
 
-One seed of the last 1,124,000 (7095042, at `6eee60f`) still fails the limit on progress. Reports that the network had delayed for a minute made
+One seed of the last 1,124,000 (7095042, at `6eee60f`) failed the limit on progress. Reports that the network had delayed for a minute made
 the directory take nodes for restored disks, so a purge was reported erased 52 s after its commit, against a limit of 40 s. That errs on the safe side.
+The fix is in [bug-delayed-report-regression.md](bug-delayed-report-regression.md).

@@ -85,7 +85,10 @@ type Coordinator struct {
 	voterPolls   voterPollState
 	// isUnavailable holds the shards of markUnavailable.
 	isUnavailable map[identity.ShardID]bool
-	stats         Stats
+	// receiptWaiters wait for the visit after the one in progress, if isVisitingReceipts is set.
+	receiptWaiters     []func(*pb.Error)
+	isVisitingReceipts bool
+	stats              Stats
 }
 
 // New returns a coordinator, which serves its peers and observes options.Store from then on.

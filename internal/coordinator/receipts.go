@@ -14,7 +14,28 @@ import (
 
 // WaitForReceipts calls done once the directory holds the receipt of every purge that was
 // acknowledged before the call. It visits all shards, because any may be the home of a purge.
+// The calls that arrive during one visit share the next.
 func (coordinator *Coordinator) WaitForReceipts(done func(*pb.Error)) {
+	coordinator.receiptWaiters = append(coordinator.receiptWaiters, done)
+	coordinator.serveReceiptWaiters()
+}
+
+func (coordinator *Coordinator) serveReceiptWaiters() {
+	waiters := coordinator.receiptWaiters
+	if coordinator.isVisitingReceipts || len(waiters) == 0 {
+		return
+	}
+	coordinator.receiptWaiters, coordinator.isVisitingReceipts = nil, true
+	coordinator.visitReceipts(func(failure *pb.Error) {
+		for _, waiter := range waiters {
+			waiter(failure)
+		}
+		coordinator.isVisitingReceipts = false
+		coordinator.serveReceiptWaiters()
+	})
+}
+
+func (coordinator *Coordinator) visitReceipts(done func(*pb.Error)) {
 	job := &job{coordinator: coordinator, timeout: requestTimeout}
 	coordinator.FindHighestTimestamp(keyspan.Span{}, func(highestCommit hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {

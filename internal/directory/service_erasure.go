@@ -15,8 +15,12 @@ import (
 // restored, has regressed. Its record says so from before the report is answered, whatever becomes of
 // the node or the service, until an epoch that began later shows that no node has such files.
 
-// maxWatermarkBytes bounds the lagging spans in the cluster record, which every write replaces.
-const maxWatermarkBytes = 256 << 10
+const (
+	// maxWatermarkBytes bounds the lagging spans in the cluster record, which every write replaces. The holds take up to
+	// 256 KiB, and each bound of a nested hold ends one span and starts another. The rest is for shards that lag.
+	maxWatermarkBytes       = 768 << 10
+	maxEndedRegressionCount = 32
+)
 
 // GetErasureEvidence calls done with evidence that includes every regression whose report the
 // service answered before the call.
@@ -45,6 +49,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			return
 		}
 		evidence := &directorypb.ErasureEvidence{Cluster: directorypb.NewWatermarks(service.catalog.getCluster().GetWatermarkMap())}
+		evidence.EndedRegressions = service.catalog.getCluster().GetEndedRegressions()
 		hasAllReports := service.hasAllReports()
 		for _, node := range service.catalog.listNodes() {
 			described := &directorypb.NodeEvidence{NodeId: node.Id, Regressed: node.RegressedWatermarks}
@@ -86,6 +91,7 @@ func (service *service) observeWatermarks(report *directorypb.Report, respond fu
 			marks = watermark.ComputeMin(marks, edited.RegressedWatermarks.ToMap())
 		}
 		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, marks))
+		edited.RegressionNextNodeId = transaction.getCluster().NextNodeId
 	}, func(redirect *directorypb.ServiceResponse) {
 		if redirect != nil {
 			respond(redirect)
@@ -145,12 +151,12 @@ func (service *service) advanceErasure() {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
-		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, result))
 		if !result.IsBelow(previous) {
 			for _, id := range regressedIDs {
-				transaction.editNode(id).RegressedWatermarks = nil
+				transaction.endRegression(transaction.editNode(id))
 			}
 		}
+		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, result))
 	}, func(*directorypb.ServiceResponse) {})
 }
 
@@ -164,16 +170,44 @@ func raiseWatermarks(previous, result watermark.Map) watermark.Map {
 	return watermark.ComputeMax(previous, watermark.Map{Base: result.GetLowest()})
 }
 
-// forgetReplacedDisks ends the regression of a node that ran after its disk was declared destroyed,
-// once a new node has joined at its address. That is the remedy that the node prints as it stops.
+// endRegression clears the regression, if any, of node, which the transaction edits, and records its end.
+func (transaction *transaction) endRegression(node *directorypb.NodeRecord) {
+	if node.RegressedWatermarks == nil {
+		return
+	}
+	erasedThrough := node.RegressedWatermarks.ToMap().GetLowestBelow(transaction.getCluster().GetWatermarkMap())
+	if node.RegressedWatermarks = nil; erasedThrough != hlc.MaxTimestamp {
+		cluster := transaction.editCluster()
+		cluster.EndedRegressions = addEndedRegression(cluster.EndedRegressions,
+			&directorypb.EndedRegression{ErasedThrough: uint64(erasedThrough), EndTimestamp: transaction.lastSequence})
+	}
+}
+
+// addEndedRegression appends latest to ended, and drops the entries that it supersedes. Beyond
+// maxEndedRegressionCount the oldest two are merged, which only makes times of erasure later.
+func addEndedRegression(ended []*directorypb.EndedRegression, latest *directorypb.EndedRegression) []*directorypb.EndedRegression {
+	ended = slices.DeleteFunc(ended, func(earlier *directorypb.EndedRegression) bool { return earlier.ErasedThrough >= latest.ErasedThrough })
+	if ended = append(ended, latest); len(ended) > maxEndedRegressionCount {
+		ended[1].ErasedThrough, ended = ended[0].ErasedThrough, ended[1:]
+	}
+	return ended
+}
+
+// forgetReplacedDisks ends the regression of a node that ran after its disk was declared destroyed, once a
+// new node has joined at its address after that run. That is the remedy that the node prints as it stops.
 func (service *service) forgetReplacedDisks() {
 	nodes := service.catalog.listNodes()
 	for index, node := range nodes {
-		if node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased &&
-			slices.ContainsFunc(nodes[index+1:], func(later *directorypb.NodeRecord) bool { return later.Address == node.Address }) {
+		isReplacement := func(later *directorypb.NodeRecord) bool {
+			return later.Address == node.Address && later.Id >= node.RegressionNextNodeId
+		}
+		if node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased && slices.ContainsFunc(nodes[index+1:], isReplacement) {
 			service.update(func(transaction *transaction) {
-				edited := transaction.editNode(identity.NodeID(node.Id))
-				edited.IsErased, edited.RegressedWatermarks = true, nil
+				if id := identity.NodeID(node.Id); transaction.getNode(id).RegressionNextNodeId == node.RegressionNextNodeId {
+					edited := transaction.editNode(id)
+					edited.IsErased = true
+					transaction.endRegression(edited)
+				}
 			})
 		}
 	}

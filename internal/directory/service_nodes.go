@@ -62,7 +62,7 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 	}
 	node = transaction.editNode(id)
 	if node.State, node.IsErased = request.State, request.State == pb.NodeState_NODE_STATE_DESTROYED; node.IsErased {
-		node.RegressedWatermarks = nil
+		transaction.endRegression(node)
 	}
 	return nil
 }

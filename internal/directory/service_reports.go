@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -28,6 +29,13 @@ type nodeState struct {
 	recordSequence uint64
 	addressCheck   addressCheck
 	faults         faultPeriod
+}
+
+// isOutdated reports whether the process that made report has made a later one, which the service has seen. The
+// watermarks of such a report are no sign of a restored disk. Those of another process may be.
+func (state *nodeState) isOutdated(report *directorypb.Report) bool {
+	return state.erasure != nil && report.Summary.BootId == state.summary.BootId && cmp.Or(
+		cmp.Compare(report.Erasure.GetServiceId(), state.erasure.ServiceId), cmp.Compare(report.Erasure.GetEpoch(), state.erasure.Epoch)) < 0
 }
 
 func (service *service) getReportTimeout() time.Duration {
@@ -72,6 +80,10 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	}
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
+	if state.isOutdated(report) {
+		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has sent a later report", id)})
+		return
+	}
 	service.observeFaults(state, report.Summary)
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
 	if report.Erasure.GetServiceId() != service.id {

@@ -6,9 +6,9 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -21,6 +21,8 @@ const (
 	maxListBytes = 2 << 20
 	// readConcurrency bounds the reads that one request has in flight.
 	readConcurrency = 16
+	// publicationPollCount is the number of reads that wait for a new receipt, which usually spares a visit of all shards.
+	publicationPollCount = 25
 )
 
 // ServeFunc runs one request and waits for it. A failed request returns its *pb.Error.
@@ -31,6 +33,8 @@ type ServeFunc func(context.Context, *pb.Request) (*pb.Response, error)
 type Catalog struct {
 	// ServeDirectory serves the directory shard's key space.
 	ServeDirectory ServeFunc
+	// WaitForReceipts is the blocking form of the coordinator's. Only FindPurge needs it.
+	WaitForReceipts func(context.Context) error
 }
 
 func (catalog *Catalog) getRow(ctx context.Context, key string) (*pb.Row, error) {
@@ -108,32 +112,30 @@ func (catalog *Catalog) FindByName(ctx context.Context, name string) (*pb.Purge,
 	return catalog.FindByID(ctx, string(row.Value))
 }
 
-// IsClaimed reports whether a write with the given name has begun.
+// IsClaimed reports whether a write with the given name has begun, and has not released the name.
 func (catalog *Catalog) IsClaimed(ctx context.Context, name string) (bool, error) {
 	row, err := catalog.getRow(ctx, claimPrefix+name)
-	return row != nil, err
+	return len(row.GetValue()) > 0, err
 }
 
-// FindErasureTime returns when watermarks that cover purge were first recorded, or zero.
-func (catalog *Catalog) FindErasureTime(ctx context.Context, purge *pb.Purge) (earliest hlc.Timestamp, _ error) {
-	before := hlc.Timestamp(purge.CommitTimestamp - 1)
-	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(markPrefix, before), false, 1) {
-		if err != nil {
-			return 0, err
+// FindPurge returns the purge with the request's ID or name. It returns nil only if no shard holds the receipt either.
+func (catalog *Catalog) FindPurge(ctx context.Context, request *pb.GetPurgeRequest) (found *pb.Purge, err error) {
+	for pollCount := 0; ; pollCount++ {
+		mayArrive := true
+		if request.Id != "" {
+			found, err = catalog.FindByID(ctx, request.Id)
+		} else if mayArrive, err = catalog.IsClaimed(ctx, request.Name); err == nil {
+			found, err = catalog.FindByName(ctx, request.Name)
 		}
-		earliest = hlc.Timestamp(mark.Timestamp)
-		break
+		if found != nil || err != nil || !mayArrive || pollCount > publicationPollCount {
+			return found, err
+		}
+		if pollCount < publicationPollCount {
+			time.Sleep(publishInterval)
+		} else if err := catalog.WaitForReceipts(ctx); err != nil {
+			return nil, err
+		}
 	}
-	for mark, err := range catalog.scanRows(ctx, makeSpanAfter(partialMarkPrefix, before), false, marksPerDeadline) {
-		var marks directorypb.Watermarks
-		if err = cmp.Or(err, marks.UnmarshalVT(mark.GetValue())); err != nil || earliest != 0 && hlc.Timestamp(mark.Timestamp) >= earliest {
-			return earliest, err
-		}
-		if coversPurge(marks.ToMap(), purge) {
-			return hlc.Timestamp(mark.Timestamp), nil
-		}
-	}
-	return earliest, nil
 }
 
 // List returns one page of receipts, newest first. The request's span is valid or unset.

@@ -24,8 +24,9 @@ type Progress struct {
 	defaultDeadline time.Duration
 	holds           []*pb.Hold
 	// cluster holds the highest watermarks that all nodes have had together.
-	cluster watermark.Map
-	nodes   []nodeProgress
+	cluster          watermark.Map
+	nodes            []nodeProgress
+	endedRegressions []*directorypb.EndedRegression
 }
 
 // nodeProgress describes a node that can hold rows.
@@ -56,7 +57,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		}
 		progress := &Progress{
 			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
-			history: service.GetRetention().History, holds: service.ListHolds(),
+			history: service.GetRetention().History, holds: service.ListHolds(), endedRegressions: evidence.EndedRegressions,
 			defaultDeadline: cmp.Or(time.Duration(service.policy.GetFirstErasureDeadlineNanoseconds()), options.ErasureDeadline),
 		}
 		for _, node := range evidence.Nodes {

@@ -112,6 +112,7 @@ func (pass *expiryPass) makeDeletions() (deletions []*pb.Mutation) {
 	for _, row := range makeReceiptRows(receipt) {
 		deletions = append(deletions, &pb.Mutation{Key: row.Key, Delete: true})
 	}
+	deletions = append(deletions, &pb.Mutation{Key: []byte(confirmedPrefix + receipt.GetPurgeID()), Delete: true})
 	if receipt.Name != "" {
 		deletions = append(deletions, &pb.Mutation{Key: []byte(claimPrefix + receipt.Name), Delete: true})
 	}

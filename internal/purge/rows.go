@@ -22,6 +22,7 @@ const (
 	claimPrefix       = rowPrefix + "claim/"         // NAME: purgepb.Claim
 	markPrefix        = rowPrefix + "erased/"        // WATERMARK: the running time; the row's timestamp says when it was reached
 	partialMarkPrefix = rowPrefix + "erased-except/" // BASE/RUNNING_TIME: directorypb.Watermarks with lagging spans, likewise
+	confirmedPrefix   = rowPrefix + "confirmed/"     // PURGE_ID: empty; the row's timestamp says when the purge was known to be erased
 	expiredKey        = rowPrefix + "expired"        // expiryBounds
 	// uncheckedThroughKey never expires. It has the highest commit timestamp among the
 	// receipts of format version 1, which have no early rows.

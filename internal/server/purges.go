@@ -2,20 +2,13 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-)
-
-const (
-	// GetPurge waits up to publicationTimeout for a receipt that may be on its way to the directory.
-	publicationTimeout, publicationPollInterval = 3 * time.Second, 20 * time.Millisecond
 )
 
 // purgeService reports on purges. A caller below the monitor level sees only the spans that it
@@ -27,7 +20,7 @@ type purgeService struct {
 }
 
 func (server *Server) newPurgeCatalog() *purge.Catalog {
-	return &purge.Catalog{ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return &purge.Catalog{WaitForReceipts: server.confirmReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		return callDirectory(ctx, server, func(done func(*pb.Response, *pb.Error)) {
 			server.node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
 		})
@@ -54,41 +47,41 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "id has %d bytes and name has %d, expected either an ID or a name of up to %d bytes",
 			len(request.Id), len(request.Name), pb.MaxPurgeNameBytes)
 	}
-	found, err := service.waitForReceipt(ctx, request)
+	found, err := service.catalog.FindPurge(ctx, request)
 	if err != nil {
 		return nil, err
+	}
+	if found == nil {
+		return nil, status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired", request.Id+request.Name)
 	}
 	if service.authorizeSpans(ctx, found.Spans...) != nil { // The authorizer's message would reveal the spans.
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q may not read or range-delete all spans of the purge", getCaller(ctx).Name)
 	}
-	if err := service.server.describeErasure(ctx, found); err != nil || found.State != pb.PurgeState_PURGE_STATE_ERASED {
-		return found, err
+	progress, err := callDirectory(ctx, service.server, service.server.node.Purges.GetProgress)
+	if err != nil {
+		return nil, err
 	}
-	erased, err := service.catalog.FindErasureTime(ctx, found)
-	if erased == 0 {
-		erased = hlc.FromTime(time.Now())
+	if progress.DescribeErasure(found); found.State != pb.PurgeState_PURGE_STATE_ERASED {
+		return found, nil
 	}
+	erased, err := service.catalog.RecordErasureTime(ctx, found, progress)
 	found.ErasedTimestamp = uint64(erased)
 	return found, err
 }
 
-// waitForReceipt returns a purge or an error. It waits only if the purge is recent or its name is claimed.
-func (service *purgeService) waitForReceipt(ctx context.Context, request *pb.GetPurgeRequest) (found *pb.Purge, err error) {
-	commit, _ := shardpb.ParsePurgeID(request.Id)
-	mayArrive := time.Since(commit.ToTime()).Abs() < time.Minute
-	for deadline := time.Now().Add(publicationTimeout); ; time.Sleep(publicationPollInterval) {
-		if request.Id != "" {
-			found, err = service.catalog.FindByID(ctx, request.Id)
-		} else if mayArrive, err = service.catalog.IsClaimed(ctx, request.Name); err == nil {
-			found, err = service.catalog.FindByName(ctx, request.Name)
-		}
-		if found != nil || err != nil {
-			return found, err
-		}
-		if !mayArrive || time.Now().After(deadline) {
-			return nil, status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge did not commit, or its receipt has expired", request.Id+request.Name)
-		}
+// confirmReceipts returns once the directory holds the receipt of every purge that was acknowledged before the call.
+func (server *Server) confirmReceipts(ctx context.Context) error {
+	failure, err := callDirectory(ctx, server, func(done func(*pb.Error, *pb.Error)) {
+		server.node.Coordinator.WaitForReceipts(func(failure *pb.Error) { done(failure, nil) })
+	})
+	const message = "the directory has no such receipt, but a shard that does not answer may hold it; see 'tidemark status'"
+	switch {
+	case failure != nil:
+		return status.Errorf(codes.Unavailable, "%s: %s", message, failure.Message)
+	case status.Code(err) == codes.Unavailable:
+		return status.Error(codes.Unavailable, message)
 	}
+	return err
 }
 
 func (server *Server) describeErasure(ctx context.Context, purges ...*pb.Purge) error {

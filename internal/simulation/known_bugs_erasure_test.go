@@ -13,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
-	"github.com/wilvane/tidemark/internal/transport"
 )
 
 func (scenario *scenario) isErasedAfter(receipt *pb.Purge, duration time.Duration) bool {
@@ -62,31 +61,6 @@ func TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure(t *testing.T) {
 		isErased := scenario.isErasedAfter(scenario.purgeKeys(1, 2), scenario.erasureDeadline)
 		require.Zero(scenario.t, scenario.countNodesWithValue(put))
 		assert.True(knownbug.ExpectFailure(scenario.t, "unrelated-failure-delays-erasure"), isErased)
-	})
-}
-
-func TestDelayedReportDoesNotCountAsARestoredDisk(t *testing.T) {
-	const delay = 40 * time.Second
-	runScenario(t, shortenHistory, func(scenario *scenario) {
-		leader, reporter := scenario.machines[0], scenario.machines[4]
-		scenario.transferLeader(identity.DirectoryShardID, leader)
-		scenario.putKey(1, 1)
-		startTime := scenario.getTime()
-		removeDelay := scenario.world.AddInterceptor(func(from, to identity.NodeID, channel transport.Channel, _ []byte) (time.Duration, bool) {
-			if from == reporter.id && to == leader.id && channel == transport.ChannelRPC {
-				return delay, false
-			}
-			return 0, false
-		})
-		scenario.runFor(2 * time.Second)
-		removeDelay()
-		receipt := scenario.purgeKeys(1, 2)
-		scenario.requireErasure(receipt)
-		isErased := true
-		for isErased && scenario.getTime() < startTime+delay+5*time.Second {
-			isErased = scenario.isErasedAfter(receipt, 100*time.Millisecond)
-		}
-		assert.True(knownbug.ExpectFailure(scenario.t, "delayed-report-regression"), isErased)
 	})
 }
 
