@@ -97,10 +97,14 @@ func (server *Server) describeHolds(ctx context.Context) []consoleHold {
 
 // addErasureTimes sets the recorded ErasedTimestamp of the erased purges whose deadline has passed.
 func (server *Server) addErasureTimes(ctx context.Context, purges []*pb.Purge) error {
-	catalog, now := server.newPurgeCatalog(), hlc.FromTime(time.Now())
+	progress, err := callOnLoop(ctx, server, server.node.Purges.GetProgress)
+	if err != nil {
+		return err
+	}
+	catalog := server.newPurgeCatalog()
 	for _, purge := range purges {
-		if purge.State == pb.PurgeState_PURGE_STATE_ERASED && purge.ErasureDeadline < uint64(now) {
-			erased, err := catalog.FindErasureTime(ctx, purge)
+		if purge.State == pb.PurgeState_PURGE_STATE_ERASED && purge.ErasureDeadline < uint64(progress.Now) {
+			erased, err := catalog.RecordErasureTime(ctx, purge, progress)
 			if err != nil {
 				return err
 			}

@@ -35,6 +35,11 @@ func (console *console) servePurgeSearch(writer http.ResponseWriter, request *ht
 	ctx, cancel := context.WithTimeout(request.Context(), searchTimeout)
 	defer cancel()
 	purges, err := console.server.searchPurges(ctx, query)
+	if len(purges) == 0 && err == nil { // A receipt may still be in its shard.
+		if err = console.server.confirmReceipts(ctx); err == nil {
+			purges, err = console.server.searchPurges(ctx, query)
+		}
+	}
 	if err != nil { // The page takes this status for a failure of the directory, and any other for one of this node.
 		http.Error(writer, err.Error(), http.StatusBadGateway)
 		return

@@ -99,6 +99,7 @@ func TestNameOfFormatVersion1KeepsNoHashOfErasedValues(t *testing.T) {
 			return response
 		}
 		require.Nil(t, scenario.serveWrite(gateway, write).Error)
+		scenario.runFor(time.Second) // The publisher writes the claim again.
 		key, claim := []byte("purge/claim/job"), &purgepb.Claim{}
 		require.NoError(t, claim.UnmarshalVT(serveDirectory(&pb.Request{Get: &pb.GetRequest{Key: key}}).Get.Row.Value))
 		claim.Fingerprint = hash[:]
