@@ -10,8 +10,9 @@ purges were aborted until the link returned.
 **Cause:** A node bypasses a leader that it cannot reach, and only calls to that leader end the bypass. Once the peer led nothing, the mark
 stayed, and marked nodes were refused as relays.
 
-**Fix:** The choice of a relay, and the relay's own check of the leader, disregard a mark that no call has confirmed for 2 s. The direct
-path keeps the mark, so that sparse calls do not pay for the detection again.
+**Fix:** If no unmarked relay exists, a node takes one whose mark no call has confirmed for 2 s, and the relay disregards such a mark on the
+leader. The direct path keeps the mark, so that sparse calls do not pay for the detection again. A first version let the bypassed leader
+qualify as its own relay, which TestRaisedTimeoutsDoNotDelayTheRelay caught in one seed.
 
 **Test:** `TestHealedLinksServeAsRelays` in `internal/simulation`.
 

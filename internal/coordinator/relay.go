@@ -51,10 +51,13 @@ func (coordinator *Coordinator) selectVoterPath(message *coordinatorpb.VoterRequ
 	}
 	first := message.Requests[0]
 	replicas := coordinator.getRoutes(first.IsDirectory).Find(first.Key).GetShard().GetReplicas()
-	for _, index := range coordinator.options.Random.Perm(len(replicas)) {
-		if node := replicas[index].GetNode(); node != coordinator.options.NodeID && coordinator.router.MayBeReachable(node) {
-			message.RelayedNodeId = uint32(voter)
-			return node
+	order := coordinator.options.Random.Perm(len(replicas))
+	for _, isReachable := range []func(identity.NodeID) bool{coordinator.router.IsReachable, coordinator.router.MayBeReachable} {
+		for _, index := range order {
+			if node := replicas[index].GetNode(); node != coordinator.options.NodeID && node != voter && isReachable(node) {
+				message.RelayedNodeId = uint32(voter)
+				return node
+			}
 		}
 	}
 	return voter

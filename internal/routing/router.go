@@ -83,7 +83,7 @@ func (router *Router) IsReachable(node identity.NodeID) bool {
 	return router.options.IsUp(node) && !router.IsBypassed(node)
 }
 
-// MayBeReachable is IsReachable, except that it disregards an old bypass. It is for the two hops of a relay, which have no alternative.
+// MayBeReachable is IsReachable, except that it disregards an old bypass. It is the last resort for the hops of a relay.
 func (router *Router) MayBeReachable(node identity.NodeID) bool {
 	return router.IsReachable(node) || router.options.IsUp(node) && router.isBypassOld(node, router.options.Loop.GetMonotonicTime())
 }
@@ -165,11 +165,13 @@ func (router *Router) SelectPath(retry *Retry, route *pb.Route, own identity.Nod
 		leader = identity.NodeID(named[0].GetLeaderNodeId())
 	}
 	if leader != 0 && !router.IsReachable(leader) {
-		canRelay := func(node identity.NodeID) bool {
-			return node != own && router.MayBeReachable(node) && isResponsive(router, node)
-		}
-		if node = retry.SelectNode(route, canRelay); node != 0 {
-			return node, leader
+		for _, isReachable := range []func(identity.NodeID) bool{router.IsReachable, router.MayBeReachable} {
+			canRelay := func(node identity.NodeID) bool {
+				return node != own && node != leader && isReachable(node) && isResponsive(router, node)
+			}
+			if node = retry.SelectNode(route, canRelay); node != 0 {
+				return node, leader
+			}
 		}
 	}
 	return retry.SelectNode(route, router.options.IsUp), 0
