@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,10 @@ func (cluster *testCluster) writeTiedBatches() (loser, winner *pb.WriteRequest, 
 		first := cluster.startRequest(gateway, &pb.Request{Write: proto.CloneOf(writes[0])})
 		second := cluster.startRequest(gateway, &pb.Request{Write: proto.CloneOf(writes[1])})
 		if commit = first().Write.GetCommitTimestamp(); commit != 0 && commit == second().Write.GetCommitTimestamp() {
+			// A named batch runs under a derived request ID, so either may win.
+			if row := cluster.requireSuccess(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}}).Get.Row; string(row.Value) == "a" {
+				slices.Reverse(writes)
+			}
 			return writes[0], writes[1], commit
 		}
 		cluster.world.RunFor(time.Second)
