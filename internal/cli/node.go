@@ -233,6 +233,7 @@ func (app *app) checkDecommission(ctx context.Context, fleet pb.FleetClient, nod
 		return "", err
 	}
 	var replicaCount, pendingCount, unerasedCount, receiverCount int
+	var blocker string
 	isReachable := map[uint32]bool{}
 	for _, node := range list.Nodes {
 		isReachable[node.Id] = node.IsReachable
@@ -246,14 +247,16 @@ func (app *app) checkDecommission(ctx context.Context, fleet pb.FleetClient, nod
 			return "", fmt.Errorf("the decommission of node %d was cancelled", node.Id)
 		case node.State == pb.NodeState_NODE_STATE_DECOMMISSIONING:
 			replicaCount, pendingCount = replicaCount+int(node.ReplicaCount), pendingCount+1
-		case node.IsReachable && !node.IsErased:
-			unerasedCount++
+		case !node.IsErased:
+			if unerasedCount++; !node.IsReachable {
+				blocker = fmt.Sprintf(" Blocked: node %d is unreachable; restart it, or destroy its disk and run 'tidemark node declare-destroyed'.", node.Id)
+			}
 		}
 	}
 	if pendingCount == 0 && unerasedCount == 0 {
 		return "", nil
 	} else if pendingCount == 0 {
-		return fmt.Sprintf("Erasing the files of %s.", formatCount(unerasedCount, "node")), nil
+		return fmt.Sprintf("Erasing the files of %s.%s", formatCount(unerasedCount, "node"), blocker), nil
 	}
 	shards, err := callFleet(ctx, app, fleet.ListShards, &pb.ListShardsRequest{})
 	progress := fmt.Sprintf("%s left on %s.", formatCount(replicaCount, "replica"), formatCount(pendingCount, "node"))

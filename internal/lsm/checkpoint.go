@@ -79,8 +79,9 @@ func (tree *Tree) paceFlush(byteCount int) {
 // flushBuffers writes the checkpoint's entries in span. The caller releases the builder.
 func (checkpoint *Checkpoint) flushBuffers(base *version, span keyspan.Span) (*tableBuilder, []liveTable, error) {
 	engine := checkpoint.tree.engine
-	builder := &tableBuilder{
-		engine: engine, span: span, gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold, pace: checkpoint.tree.paceFlush,
+	builder := &tableBuilder{ // The unfinished table lowers the watermarks of its span.
+		engine: engine, span: span.Intersect(base.span), gcThreshold: checkpoint.gcThreshold, erasedThrough: base.gcThreshold,
+		pace: checkpoint.tree.paceFlush,
 	}
 	for _, buffer := range checkpoint.buffers {
 		builder.expectedBytes += buffer.rawBytes / 2

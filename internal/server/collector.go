@@ -78,10 +78,9 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	if credentials := server.config.Credentials; credentials != nil {
 		emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires, in Unix time.", float64(credentials.GetExpiryTime().Unix()))
 	}
-	if sample.erasedThrough != 0 {
-		emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster, except under a legal hold.",
-			time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
-	}
+	// A watermark of zero gives the time since 1970, so that the alert fires while no erasure is confirmed.
+	emitGauge("erasure_lag_seconds", "Data deleted longer ago than this is on no disk of the cluster, except under a legal hold.",
+		time.Duration(sample.now-min(sample.now, sample.erasedThrough)).Seconds())
 	emitGauge("request_bytes_in_flight", "Admitted client requests that have no response yet.",
 		float64(server.requestBudget.usedBytes.Load()+server.largeRequestBudget.usedBytes.Load()))
 	emitGauge("unsent_response_bytes", "Rows that were read and wait for their clients.", float64(server.responseBudget.usedBytes.Load()))
