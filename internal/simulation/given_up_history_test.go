@@ -148,8 +148,10 @@ func returnAfterRecovery(scenario *scenario) {
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
 	scenario.startLoad()
 	scenario.runFaultPhase()
-	if !scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 10*time.Second) {
-		scenario.replaceErasedVoters()
+	for range 3 { // A new leader of the directory refuses a move.
+		if !scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 10*time.Second) {
+			scenario.replaceErasedVoters()
+		}
 	}
 }
 

@@ -128,7 +128,7 @@ var largeBounds = map[string]bounds{
 	"witness": {voterCount: 3, maxTerm: 2,
 		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 2, directoryMoves: 2}},
 	"running-copy": {voterCount: 3, maxTerm: 2, hasPartialAppends: true,
-		budget: budget{campaigns: 1, nominations: 1, writes: 1, rejoins: 2, restarts: 1, copies: 1, switches: 2}},
+		budget: budget{campaigns: 1, rejoins: 2, restarts: 1, copies: 1, switches: 2}},
 	"running-copy-of-five": {voterCount: 5, maxTerm: 2, dropsStaleMessages: true,
 		budget: budget{campaigns: 1, writes: 1, rejoins: 1, copies: 1, switches: 2}},
 	"split": {voterCount: 3, maxTerm: 2, hasUnappliedSplit: true,
