@@ -23,6 +23,8 @@ Options that failed:
 - Deriving a replica's epoch from its term. A given-up move can leave the old history a quorum of its own, which adopts the new terms.
 - Rebuilding every replica whose last committed entry the peer's log no longer shows. It was built first. In 9 of 1,500 seeds, sound
   disks then lost votes or entries after a recovery that had given up nothing. The recovery now records where it cut the log.
+- Announcing an epoch only while it is the sender's latest. In 1 of 6,000 seeds, replicas that had logged a second recovery ignored those that had
+  missed the first, without telling them why, and no election could finish. `TestReplicasReturnBetweenTwoRecoveries` repeats that.
 
 **Tests.** `TestReplicaWithGivenUpEntriesIsRebuilt`, `TestGivenUpSplitDoesNotReplaceTheRecoveredShard` and
 `TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots` in `internal/store`. The simulation's

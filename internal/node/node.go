@@ -49,8 +49,8 @@ type Config struct {
 	// SnapshotBytesPerSecond replaces that budget, unless it is zero.
 	SnapshotBytesPerSecond int64
 	// History and ErasureDeadline are described in store.Options.
-	History, ErasureDeadline, RecoveryTimeout time.Duration
-	Tuning                                    directory.Tuning
+	History, ErasureDeadline time.Duration
+	Tuning                   directory.Tuning
 
 	Loop      env.Loop
 	Executor  env.Executor

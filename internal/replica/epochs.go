@@ -5,6 +5,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -67,14 +68,27 @@ func (replica *Replica) checkEpoch(message *Message) bool {
 		replica.answerHistoryQuery(message)
 	case message.Kind == KindHistoryReply:
 		replica.handleHistoryReply(message)
+	case message.Kind == KindEpoch:
+		if epochs.isForeign(identity.GetEpoch(message.Generation)) {
+			replica.sendMessage(message.From, replica.makeHistoryQuery())
+		}
 	case message.hasFlag(flagEpochApplied) && epochs.isForeign(message.Epoch):
 		replica.sendMessage(message.From, replica.makeHistoryQuery())
 	case message.Epoch >= epochs.getCommitted():
 		return true
-	case epochs.applied == epochs.getLatest():
-		replica.sendMessage(message.From, &Message{Kind: KindEpoch})
+	case message.Epoch < epochs.applied:
+		replica.sendMessage(message.From, &Message{Kind: KindEpoch, Generation: replica.state.Descriptor.Generation})
+	default:
+		// The replica cannot tell the sender about an epoch that it has only joined, and both may be needed in another recovery.
+		return message.isOfElection()
 	}
 	return false
+}
+
+// isOfElection reports whether the message can be part of a recovery election.
+func (message *Message) isOfElection() bool {
+	return message.Kind == KindProbe || message.Kind == KindProbeReply || message.Kind == KindNomination ||
+		message.Raft.Type == raft.Vote || message.Raft.Type == raft.VoteResponse
 }
 
 func (replica *Replica) makeHistoryQuery() *Message {

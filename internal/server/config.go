@@ -37,7 +37,7 @@ type Config struct {
 	SplitKeys   [][]byte
 	MemoryBytes int64
 
-	History, ErasureDeadline, MaxClockOffset, RecoveryTimeout time.Duration
+	History, ErasureDeadline, MaxClockOffset time.Duration
 	// CycleInterval is the longest time between event loop cycles under load.
 	CycleInterval time.Duration
 	// SplitBytes replaces that field of Tuning.

@@ -156,6 +156,24 @@ func TestReplicaReturnsAtEveryStepOfARecovery(t *testing.T) {
 	}
 }
 
+// A second recovery is logged but not committed when the replicas that missed the first return.
+func TestReplicasReturnBetweenTwoRecoveries(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.restartThreeAfterPowerLoss()
+	cluster.sendPermit(cluster.makePermit(testShardID))
+	cluster.put("first", "recovered")
+	cluster.world.RunFor(time.Second)
+	cluster.restartThreeAfterPowerLoss()
+	cluster.filterReplicaMessages(func(_, _ *testNode, message *replica.Message, _ []byte) (time.Duration, bool) {
+		return 0, message.Raft.Type != raft.AppendResponse || message.Raft.IsRejected
+	})
+	cluster.sendPermit(cluster.makePermit(testShardID))
+	cluster.world.RunFor(time.Second)
+	cluster.world.SetFilter(nil)
+	cluster.cutPowerAndRestart()
+	require.Equal(t, "recovered", cluster.get("first"))
+}
+
 func TestReplicasThatLoseNothingJoinTheRecoveredShardWithoutSnapshots(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	cluster.restartThreeAfterPowerLoss()
