@@ -17,8 +17,8 @@ const (
 	blocksPerLimit                             = 128
 	minSampledBlockCount, maxSampledBlockCount = 16, 256
 	// maxSampledBytes lowers the block count of a table with large values.
-	maxSampledBytes       = 16 << 20
-	maxSampledRecordCount = 16 << 10
+	maxSampledBytes      = 16 << 20
+	exactSizeLookupCount = 16 << 10
 )
 
 // ErrCancelled is the error of an estimate whose caller has stopped waiting.
@@ -36,12 +36,12 @@ type SizeQuery struct {
 }
 
 // EstimateCoveredBytes estimates the keys and values of the current rows that the range deletes would remove.
-// Its time does not depend on the number of rows. It is exact if the spans hold few blocks, or no covered row.
+// It passes over the write buffers, and reads a bounded sample of each table. It is exact if the spans hold few blocks, or no covered row.
 func (view *View) EstimateCoveredBytes(query SizeQuery) (uint64, error) {
 	estimate := sizeEstimate{SizeQuery: query, view: view, tombstones: view.tombstones.NewCursor(hlc.MaxTimestamp)}
 	for _, buffer := range view.buffers {
 		if estimate.beginSource() {
-			buffer.sampleEntries(maxSampledRecordCount, estimate.addEntry)
+			buffer.sampleEntries(math.MaxInt, estimate.addEntry)
 		}
 	}
 	for _, live := range view.tables {
@@ -62,6 +62,7 @@ type sizeEstimate struct {
 	SizeQuery
 	view       *View
 	tombstones tombstone.Cursor
+	lookups    lookupSampler
 	byteCount  float64
 	err        error
 }
@@ -71,6 +72,7 @@ func (estimate *sizeEstimate) isUndecided() bool {
 }
 
 func (estimate *sizeEstimate) beginSource() bool {
+	estimate.lookups.beginSource(exactSizeLookupCount)
 	if estimate.isUndecided() && estimate.IsCancelled() {
 		estimate.err = ErrCancelled
 	}
@@ -86,9 +88,14 @@ func (estimate *sizeEstimate) addEntry(entry *table.Entry, weight float64) bool 
 	if index == len(spans) || !spans[index].ContainsKey(entry.Key) || estimate.tombstones.IsHidden(entry.Key, entry.Timestamp) {
 		return true
 	}
+	entryBytes := len(entry.Key) + len(entry.Value)
+	interval := estimate.lookups.chooseEntry(entryBytes)
+	if interval == 0 {
+		return true
+	}
 	var newest table.Entry
 	if newest, estimate.err = estimate.view.findVersion(entry.Key, hlc.MaxTimestamp); entry.CompareVersions(&newest) == 0 {
-		estimate.byteCount += weight * float64(len(entry.Key)+len(entry.Value))
+		estimate.byteCount += weight * float64(interval) * float64(entryBytes)
 	}
 	return estimate.isUndecided()
 }

@@ -101,3 +101,17 @@ func TestSizeOfALargePurgeIsEstimatedFromFewBlocks(t *testing.T) {
 		require.Zero(t, readCount)
 	}
 }
+
+func TestSizeCountsLargeRowsAmongManySmallOnesInAWriteBuffer(t *testing.T) {
+	const largeRowCount, largeValueBytes = 4, 1 << 20
+	shard := newFixture(t)
+	for index := range largeRowCount {
+		for row := range 30_000 {
+			shard.Put(fmt.Appendf(nil, "chat/%d/%d", index, row), nil, 1, tombstone.RequestID{})
+		}
+		shard.Put(fmt.Appendf(nil, "files/%d", index), make([]byte, largeValueBytes), 2, tombstone.RequestID{})
+	}
+	files := makeSpan("files/", "files0")
+	require.Equal(t, shard.countCoveredBytes(2, files), shard.estimateCoveredBytes(2, 1<<30, files))
+	require.InEpsilon(t, shard.countCoveredBytes(2, keyspan.Span{}), shard.estimateCoveredBytes(2, 1<<30, keyspan.Span{}), 0.02)
+}

@@ -12,8 +12,7 @@ import (
 // These bound the work of EstimateUsage for each table and write buffer. See journal/multi-get-and-usage.md.
 const (
 	minUsageBlockCount, maxUsageBlockCount = 256, 2048
-	// exactLookupCount entries are all looked up. After each further such number, the sampling interval grows by one.
-	exactLookupCount = 512
+	exactLookupCount                       = 512
 )
 
 // EstimateUsage estimates the number of current rows in span, and the size of their keys and values.
@@ -28,12 +27,10 @@ func (view *View) EstimateUsage(span keyspan.Span) (rowCount, byteCount uint64, 
 }
 
 type usageSample struct {
-	view       *View
-	span       keyspan.Span
-	tombstones tombstone.Cursor
-	phase      table.SamplePhase
-	// candidateCount is the number of entries of the current table or write buffer that may be rows.
-	candidateCount                  int
+	view                            *View
+	span                            keyspan.Span
+	tombstones                      tombstone.Cursor
+	lookups                         lookupSampler
 	entryCount, rowCount, byteCount float64
 	hasSkippedBlocks                bool
 	err                             error
@@ -42,13 +39,13 @@ type usageSample struct {
 func (view *View) sampleUsage(span keyspan.Span, blockCount int) (*usageSample, error) {
 	sample := &usageSample{view: view, span: span, tombstones: view.tombstones.NewCursor(hlc.MaxTimestamp)}
 	for _, buffer := range view.buffers {
-		sample.candidateCount = 0
+		sample.lookups.beginSource(exactLookupCount)
 		if buffer.sampleEntries(math.MaxInt, sample.addEntry); sample.err != nil {
 			return sample, sample.err
 		}
 	}
 	for _, live := range view.tables {
-		sample.candidateCount = 0
+		sample.lookups.beginSource(exactLookupCount)
 		if err := live.file.Table.SampleEntries([]keyspan.Span{span}, blockCount, sample.addEntry); err != nil {
 			return sample, err
 		} else if sample.err != nil {
@@ -66,11 +63,9 @@ func (sample *usageSample) addEntry(entry *table.Entry, weight float64) bool {
 	if sample.entryCount += weight; entry.IsDelete || sample.tombstones.IsHidden(entry.Key, entry.Timestamp) {
 		return true
 	}
-	// A large entry is sampled more often, because a few of them can be most of the bytes.
-	const typicalEntryBytes = 1 << 10
 	entryBytes := len(entry.Key) + len(entry.Value)
-	interval := 1 + sample.candidateCount/exactLookupCount/(1+entryBytes/typicalEntryBytes)
-	if sample.candidateCount++; sample.phase.ChooseIndex(interval) != 0 {
+	interval := sample.lookups.chooseEntry(entryBytes)
+	if interval == 0 {
 		return true
 	}
 	var newest table.Entry

@@ -64,3 +64,21 @@ func TestUsageIsWithinTenPercent(t *testing.T) {
 		}
 	}
 }
+
+func TestUsageIsExactFor256LargeRows(t *testing.T) {
+	const spanCount, rowCount = 6, 256
+	shard, random, expectedBytes := newFixture(t), rand.New(rand.NewPCG(1, 2)), make([]uint64, spanCount)
+	for index := range spanCount * rowCount {
+		key, value := fmt.Appendf(nil, "%d/%0100d", index/rowCount, index), make([]byte, 9000+random.IntN(9000))
+		shard.Put(key, value, hlc.Timestamp(index+1), tombstone.RequestID{})
+		expectedBytes[index/rowCount] += uint64(len(key) + len(value))
+	}
+	shard.publishCheckpoint(0)
+	view := shard.AcquireView()
+	defer view.Release()
+	for index, expected := range expectedBytes {
+		actualRows, actualBytes, err := view.EstimateUsage(makeSpan(fmt.Sprint(index), fmt.Sprint(index+1)))
+		require.NoError(t, err)
+		assert.Equal(t, [2]uint64{rowCount, expected}, [2]uint64{actualRows, actualBytes}, "span %d", index)
+	}
+}
