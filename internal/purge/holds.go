@@ -2,9 +2,12 @@ package purge
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 	"unicode/utf8"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
@@ -105,6 +108,9 @@ func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%d holds have more than %d bytes; release some, or let them expire",
 				len(policy.Holds), maxExpiringPolicyBytes)
 		}
+		if maxBytes := computeMaxPolicyBytes(policy); maxBytes > directory.MaxSettingBytes {
+			return newInvalidError("%d holds need %d bytes, above the limit of %d; release some", len(policy.Holds), maxBytes, directory.MaxSettingBytes)
+		}
 	} else if owner.IsReader && record.Hold.Principal != owner.Principal {
 		return pb.NewError(denied, "the hold %q belongs to another user", request.Name)
 	} else if !isRenewal(request, owner, record) {
@@ -115,6 +121,20 @@ func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 		record.Hold.ExpirationTimestamp = uint64(now.Add(duration))
 	}
 	return nil
+}
+
+// computeMaxPolicyBytes returns the size that policy can reach without a further hold. The cluster's own updates, such as
+// an activation, must fit, because a hold that stays pending stops the erasure of whole shards.
+func computeMaxPolicyBytes(policy *shardpb.GCPolicy) int {
+	const largest = math.MaxInt64
+	grown := proto.CloneOf(policy)
+	grown.HistoryNanoseconds, grown.ErasureDeadlineNanoseconds = largest, largest
+	for _, record := range grown.Holds {
+		if record.Version, record.Hold.Timestamp = largest, largest; record.RemainingNanoseconds != 0 {
+			record.RemainingNanoseconds = largest
+		}
+	}
+	return grown.SizeVT()
 }
 
 // isRenewal reports whether request repeats record. Only an expiring hold may move to a later timestamp,
