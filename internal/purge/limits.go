@@ -1,7 +1,10 @@
 package purge
 
 import (
+	"cmp"
+	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -52,18 +55,27 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 		return
 	}
 	// The early timestamp makes no replica wait.
-	service.measureParts(parts, hlc.MinValidTimestamp, 0, func(storedBytes uint64, failure *pb.Error) {
-		if failure != nil || storedBytes <= settings.MaxBytes {
-			done(failure)
+	service.measureParts(parts, hlc.MinValidTimestamp, 0, func(stored *purgepb.MeasureResponse) {
+		if stored.Error != nil || stored.ByteCount <= settings.MaxBytes {
+			done(stored.Error)
 			return
 		}
 		service.stats.MeasuredCount++
-		service.measureParts(parts, cutoff, settings.MaxBytes, func(coveredBytes uint64, failure *pb.Error) {
-			if coveredBytes > settings.MaxBytes {
+		service.measureParts(parts, cutoff, settings.MaxBytes, func(covered *purgepb.MeasureResponse) {
+			switch {
+			case covered.ByteCount > settings.MaxBytes:
 				refuse("the purge removes an estimated %d bytes or more, above the limit of %d (%s); %s",
-					coveredBytes, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
-			} else {
-				done(failure)
+					covered.ByteCount, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
+			case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= settings.MaxBytes:
+				done(covered.Error)
+			default: // The verdict depends on the outcome of cross-shard writes.
+				service.options.Coordinator.WaitForPreparedPuts(spans, cutoff, func(_ hlc.Timestamp, failure *pb.Error) {
+					if failure != nil {
+						done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge: %s", failure.Message))
+					} else {
+						service.CheckLimits(spans, cutoff, done)
+					}
+				})
 			}
 		})
 	})
@@ -83,10 +95,8 @@ func (service *Service) divideByShard(spans []*pb.Span) (parts []shardPart) {
 }
 
 // measureParts adds up one replica's answer for each part.
-func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(uint64, *pb.Error)) {
-	var totalBytes uint64
-	var lastFailure *pb.Error
-	remainingCount := len(parts)
+func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, limitBytes uint64, done func(*purgepb.MeasureResponse)) {
+	total, remainingCount := new(purgepb.MeasureResponse), len(parts)
 	for _, part := range parts {
 		candidates := []identity.NodeID{identity.NodeID(part.route.LeaderNodeId)}
 		for _, replica := range part.route.Shard.Replicas {
@@ -99,11 +109,11 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 		}
 		request := &purgepb.MeasureRequest{ShardId: part.route.Shard.Id, Spans: part.spans, Cutoff: uint64(cutoff), LimitBytes: limitBytes}
 		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
-			if totalBytes += response.ByteCount; response.Error != nil {
-				lastFailure = response.Error
-			}
+			total.ByteCount += response.ByteCount
+			total.PreparedByteCount += response.PreparedByteCount
+			total.Error = cmp.Or(response.Error, total.Error)
 			if remainingCount--; remainingCount == 0 {
-				done(totalBytes, lastFailure)
+				done(total)
 			}
 		})
 	}
@@ -138,15 +148,18 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			return
 		}
 		if request.LimitBytes == 0 {
-			respond(&purgepb.MeasureResponse{ByteCount: machine.GetTree().GetMaxRawBytes()})
+			respond(&purgepb.MeasureResponse{ByteCount: machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)})
 			return
 		}
-		deadline := options.Loop.GetMonotonicTime() + estimateTimeout
+		deadline, preparedBytes := options.Loop.GetMonotonicTime()+estimateTimeout, sumPreparedPuts(machine, request.Spans, cutoff)
 		options.Executor.Submit(env.TaskInspect, func() {
 			byteCount, err := estimateCoveredBytes(machine, request, func() bool { return options.Loop.GetMonotonicTime() > deadline })
 			options.Loop.Post(func() {
-				response := &purgepb.MeasureResponse{ByteCount: byteCount}
+				response := &purgepb.MeasureResponse{ByteCount: byteCount, PreparedByteCount: preparedBytes}
 				if err != nil {
+					if !errors.Is(err, lsm.ErrClosed) && !errors.Is(err, lsm.ErrCancelled) {
+						options.Store.ReportStorageError(machine, err)
+					}
 					response = &purgepb.MeasureResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)}
 				}
 				respond(response)
@@ -155,7 +168,23 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 	})
 }
 
-// estimateCoveredBytes does not wait for prepared writes, which change the size by little.
+// sumPreparedPuts returns the size of the puts in spans, which are sorted and disjoint, that were prepared at or below through.
+func sumPreparedPuts(machine *shard.Machine, spans []*pb.Span, through hlc.Timestamp) (byteCount uint64) {
+	for _, prepared := range machine.GetState().Prepared {
+		if hlc.Timestamp(prepared.Timestamp) > through {
+			continue
+		}
+		for _, mutation := range prepared.Part.Mutations {
+			index := sort.Search(len(spans), func(index int) bool { return spans[index].GetKeySpan().EndsAfter(mutation.Key) })
+			if !mutation.Delete && index < len(spans) && spans[index].GetKeySpan().ContainsKey(mutation.Key) {
+				byteCount += uint64(len(mutation.Key) + len(mutation.Value))
+			}
+		}
+	}
+	return byteCount
+}
+
+// estimateCoveredBytes omits prepared writes.
 func estimateCoveredBytes(machine *shard.Machine, request *purgepb.MeasureRequest, isCancelled func() bool) (uint64, error) {
 	view := machine.GetTree().AcquireView()
 	if view == nil {

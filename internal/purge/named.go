@@ -21,7 +21,7 @@ const maxNamedAttemptCount = 10
 // A request sends the write under its own ID alone, so the home shard records its one outcome. To take over a
 // claim, it first cancels the claim's ID there, which instead returns the result if that write has committed.
 //
-// The limits and the cutoff are checked before the claim is stored. A process may therefore end at any step:
+// The ID, the cutoff and the limits are checked before the claim is stored. A process may therefore end at any step:
 // it leaves either nothing, or a claim that any rerun completes.
 type namedWrite struct {
 	service *Service
@@ -196,23 +196,8 @@ func (named *namedWrite) getRerunCutoff() uint64 {
 }
 
 func (named *namedWrite) claimFreeName() {
-	options, cutoff := &named.service.options, named.proposed.Cutoff
-	switch {
-	case named.respondIfFailed(named.cutoffFailure):
-	case hlc.Timestamp(cutoff) <= options.Clock.GetPhysicalTime():
+	if !named.respondIfFailed(named.cutoffFailure) {
 		named.claimAndSend(named.proposed)
-	default: // A cutoff has the limit of a read timestamp. A claim above it would let a rerun remove rows that do not exist yet.
-		key := named.write.GetHomeKey()
-		options.Coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: key, ReadTimestamp: cutoff}}, func(response *pb.Response) {
-			switch failure := response.Error; failure.GetCode() {
-			case pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
-				named.claimAndSend(named.proposed)
-			case pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
-				named.respondIfFailed(newInvalidError("cutoff is not a readable timestamp: %s", failure.Message))
-			default:
-				named.respondIfFailed(failure)
-			}
-		})
 	}
 }
 
@@ -229,7 +214,7 @@ func (named *namedWrite) takeOverClaim() {
 			if !named.respondIfFailed(named.checkClaimedCutoff()) {
 				named.claimAndSend(&purgepb.Claim{
 					Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
-					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id,
+					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, IsInherited: true,
 				})
 			}
 		default: // The home shard has evicted the result, so only a receipt can tell.
@@ -244,7 +229,7 @@ func (named *namedWrite) takeOverClaim() {
 }
 
 func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
-	named.service.checkWriteLimits(named.write, claim.Cutoff, func(failure *pb.Error) {
+	named.service.validatePurge(named.write, claim.Cutoff, func(failure *pb.Error) {
 		if !named.respondIfFailed(failure) {
 			named.replaceClaim(claim, named.sendWrite)
 		}
@@ -253,10 +238,37 @@ func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 
 func (named *namedWrite) sendWrite() {
 	if named.write.Purge.Seal {
-		named.service.sealAndPurge(named.makeWrite(named.claim), false, named.handleResult)
+		named.service.sealAndPurge(named.makeWrite(named.claim), false, named.handleAnswer)
 		return
 	}
-	named.service.options.Coordinator.Serve(&pb.Request{Write: named.makeWrite(named.claim)}, named.handleResult)
+	named.service.options.Coordinator.Serve(&pb.Request{Write: named.makeWrite(named.claim)}, named.handleAnswer)
+}
+
+// handleAnswer continues after the write was sent. A leader does not record its refusal, so another attempt with the
+// same ID could still commit. The name is therefore freed only once that ID is cancelled.
+func (named *namedWrite) handleAnswer(answer *pb.Response) {
+	if !isUnrecordedRefusal(answer.Error.GetCode()) || named.claim.IsInherited {
+		named.handleResult(answer)
+		return
+	}
+	named.service.options.Coordinator.CancelWrite(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
+		switch {
+		case failure != nil:
+			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"%s; the name %q keeps this run's cutoff: %s", answer.Error.Message, named.name, failure.Message))
+		case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
+			named.replaceClaim(&purgepb.Claim{}, func() { named.respond(answer) })
+		default:
+			named.runAttempt()
+		}
+	})
+}
+
+func isUnrecordedRefusal(code pb.ErrorCode) bool {
+	return slices.Contains([]pb.ErrorCode{
+		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_OVERLOADED,
+	}, code)
 }
 
 // isRecordedRefusal reports whether code is a result of a request ID that a new ID would get too.

@@ -27,7 +27,7 @@ type sealChange struct {
 	isRemoval bool
 	// write has the spans as its range deletes. Its ID, if set, has a result before the call is acknowledged.
 	write *pb.WriteRequest
-	// checksLimits applies the purge limits before anything is sealed.
+	// checksLimits validates the purge before anything is sealed.
 	checksLimits bool
 	// Either done gets a timestamp at or above every put in the sealed spans, or respond gets a failure or the ID's result.
 	done           func(hlc.Timestamp)
@@ -82,7 +82,7 @@ func (change *sealChange) admitChange(now uint64) {
 		change.applyChange()
 		return
 	}
-	change.service.checkWriteLimits(change.write, now, func(failure *pb.Error) {
+	change.service.validatePurge(change.write, now, func(failure *pb.Error) {
 		if !change.respondIfFailed(failure) {
 			change.applyChange()
 		}

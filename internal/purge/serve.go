@@ -86,22 +86,14 @@ func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPu
 		})
 		return
 	}
-	checkLimits := func(checked *pb.CheckPurgeResponse) {
-		service.checkWriteLimits(write, checked.Cutoff, func(failure *pb.Error) { done(checked, failure) })
+	validate := func(checked *pb.CheckPurgeResponse) {
+		service.validatePurge(write, checked.Cutoff, func(failure *pb.Error) { done(checked, failure) })
 	}
 	if write.Purge.GetName() == "" {
-		checkLimits(&pb.CheckPurgeResponse{Cutoff: write.Cutoff})
+		validate(&pb.CheckPurgeResponse{Cutoff: write.Cutoff})
 		return
 	}
 	service.newNamedWrite(write, func(response *pb.Response) {
 		done(&pb.CheckPurgeResponse{Cutoff: response.Write.GetCutoff(), EarlierPurgeId: response.Write.GetPurgeId()}, response.Error)
-	}).previewRun(checkLimits)
-}
-
-func (service *Service) checkWriteLimits(write *pb.WriteRequest, cutoff uint64, done func(*pb.Error)) {
-	if write.Purge.GetAllowLarge() {
-		done(nil)
-	} else {
-		service.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)
-	}
+	}).previewRun(validate)
 }

@@ -23,29 +23,30 @@ func (store *Store) serveUsage(target *replica.Replica, span keyspan.Span, respo
 			return
 		}
 		store.usageEstimateCount++
-		tree := target.GetMachine().GetTree()
+		machine := target.GetMachine()
+		tree := machine.GetTree()
 		store.options.Executor.Submit(env.TaskInspect, func() {
-			response := estimateUsage(tree, span)
+			response, err := estimateUsage(tree, span)
 			store.options.Loop.Post(func() {
-				store.usageEstimateCount--
+				if store.usageEstimateCount--; err != nil {
+					store.ReportStorageError(machine, err)
+					response = &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "estimate the usage of %s: %v", span, err)}
+				}
 				respond(response)
 			})
 		})
 	})
 }
 
-func estimateUsage(tree *lsm.Tree, span keyspan.Span) *pb.Response {
+func estimateUsage(tree *lsm.Tree, span keyspan.Span) (*pb.Response, error) {
 	view := tree.AcquireView()
 	if view == nil {
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of %s was closed", span)}
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of %s was closed", span)}, nil
 	}
 	defer view.Release()
 	if !view.GetSpan().ContainsSpan(span) {
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split and does not hold all of %s", span)}
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split and does not hold all of %s", span)}, nil
 	}
 	rowCount, byteCount, err := view.EstimateUsage(span)
-	if err != nil {
-		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "estimate the usage of %s: %v", span, err)}
-	}
-	return &pb.Response{GetUsage: &pb.GetUsageResponse{RowCount: rowCount, ByteCount: byteCount}}
+	return &pb.Response{GetUsage: &pb.GetUsageResponse{RowCount: rowCount, ByteCount: byteCount}}, err
 }

@@ -33,8 +33,10 @@ type Claim struct {
 	Id *tidemarkpb.RequestId `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// That of the first run's PurgeOptions.
 	CutoffArgument string `protobuf:"bytes,4,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if id has taken over from an interrupted run, whose cutoff a refusal of id must keep.
+	IsInherited   bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -93,6 +95,13 @@ func (x *Claim) GetCutoffArgument() string {
 		return x.CutoffArgument
 	}
 	return ""
+}
+
+func (x *Claim) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
 }
 
 // MeasureRequest asks a replica how much a purge removes from its shard.
@@ -168,11 +177,13 @@ func (x *MeasureRequest) GetLimitBytes() uint64 {
 }
 
 type MeasureResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	ByteCount     uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Error     *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	ByteCount uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// With an estimate: the size of the unresolved puts in the spans that may commit at or below the cutoff.
+	PreparedByteCount uint64 `protobuf:"varint,3,opt,name=prepared_byte_count,json=preparedByteCount,proto3" json:"prepared_byte_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MeasureResponse) Reset() {
@@ -219,26 +230,35 @@ func (x *MeasureResponse) GetByteCount() uint64 {
 	return 0
 }
 
+func (x *MeasureResponse) GetPreparedByteCount() uint64 {
+	if x != nil {
+		return x.PreparedByteCount
+	}
+	return 0
+}
+
 var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\x92\x01\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb5\x01\n" +
 	"\x05Claim\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12&\n" +
 	"\x02id\x18\x03 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
-	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\"\x8d\x01\n" +
+	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12!\n" +
+	"\fis_inherited\x18\x05 \x01(\bR\visInherited\"\x8d\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
 	"\x06cutoff\x18\x03 \x01(\x06R\x06cutoff\x12\x1f\n" +
 	"\vlimit_bytes\x18\x04 \x01(\x04R\n" +
-	"limitBytes\"Z\n" +
+	"limitBytes\"\x8a\x01\n" +
 	"\x0fMeasureResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCountB4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12.\n" +
+	"\x13prepared_byte_count\x18\x03 \x01(\x04R\x11preparedByteCountB4Z2github.com/wilvane/tidemark/internal/purge/purgepbb\x06proto3"
 
 var (
 	file_internal_purge_purgepb_purge_proto_rawDescOnce sync.Once

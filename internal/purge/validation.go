@@ -1,0 +1,43 @@
+package purge
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
+// validatePurge checks the ID, the cutoff and the limits of a write that has no result yet, and changes nothing.
+// It precedes the first effect of a purge that has several, and CheckPurge runs it too.
+func (service *Service) validatePurge(write *pb.WriteRequest, cutoff uint64, done func(*pb.Error)) {
+	if clock := service.options.Clock; write.Id != nil && clock.HasReference() {
+		if failure := replica.CheckRequestTimestamp(clock, hlc.Timestamp(write.Id.Timestamp)); failure != nil {
+			done(failure)
+			return
+		}
+	}
+	service.validateCutoff(write.GetHomeKey(), cutoff, func(failure *pb.Error) {
+		if failure != nil || write.Purge.GetAllowLarge() {
+			done(failure)
+		} else {
+			service.CheckLimits(write.RangeDeletes, hlc.Timestamp(cutoff), done)
+		}
+	})
+}
+
+// validateCutoff applies the limit of a read timestamp. A claim above it would let a rerun remove rows that do not exist yet.
+func (service *Service) validateCutoff(homeKey []byte, cutoff uint64, done func(*pb.Error)) {
+	if hlc.Timestamp(cutoff) <= service.options.Clock.GetPhysicalTime() {
+		done(nil)
+		return
+	}
+	service.options.Coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: homeKey, ReadTimestamp: cutoff}}, func(response *pb.Response) {
+		switch failure := response.Error; failure.GetCode() {
+		case pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
+			done(nil)
+		case pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT:
+			done(newInvalidError("cutoff is not a readable timestamp: %s", failure.Message))
+		default:
+			done(failure)
+		}
+	})
+}
