@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -18,7 +19,9 @@ func TestMain(m *testing.M) {
 	if err := os.Setenv("TIDEMARK_CUTOFF_TIMEOUT", "20s"); err != nil {
 		panic(err)
 	}
-	localtest.RunMain(m, Run)
+	localtest.RunMain(m, func(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+		return RunWithHooks(getNodeHooks(), arguments, stdin, stdout, stderr)
+	})
 }
 
 // commandResult is the outcome of one command line.
