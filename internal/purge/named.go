@@ -196,9 +196,17 @@ func (named *namedWrite) getRerunCutoff() uint64 {
 }
 
 func (named *namedWrite) claimFreeName() {
-	if !named.respondIfFailed(named.cutoffFailure) {
+	if !named.respondIfFailed(named.checkFirstRun()) {
 		named.claimAndSend(named.proposed)
 	}
+}
+
+// checkFirstRun returns why the request cannot claim its name, which is free.
+func (named *namedWrite) checkFirstRun() *pb.Error {
+	if _, isID := shardpb.ParsePurgeID(named.name); isID {
+		return newInvalidError("the purge name %q has the form of a purge ID, so a lookup would find another purge; add a prefix", named.name)
+	}
+	return named.cutoffFailure
 }
 
 func (named *namedWrite) takeOverClaim() {
@@ -301,7 +309,7 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 					done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
 				}
 			})
-		case !named.respondIfFailed(named.cutoffFailure):
+		case !named.respondIfFailed(named.checkFirstRun()):
 			done(&pb.CheckPurgeResponse{Cutoff: named.proposed.Cutoff})
 		}
 	})

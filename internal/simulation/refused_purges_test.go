@@ -103,6 +103,17 @@ func TestCheckPurgeRefusesAFutureCutoff(t *testing.T) {
 	})
 }
 
+func TestNameInTheFormOfAPurgeIDIsRefused(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		write := scenario.makePurge(scenario.serveWrite(gateway, scenario.makePurge("", 1)).Write.PurgeId, 1)
+		write.Cutoff = scenario.servePut(gateway, 1)
+		_, failure := scenario.previewPurge(gateway, write)
+		require.ErrorContains(scenario.t, failure, "the form of a purge ID")
+		require.ErrorContains(scenario.t, scenario.serveWrite(gateway, write).Error, "the form of a purge ID")
+		require.True(scenario.t, scenario.hasRow(gateway, 1))
+	})
+}
+
 func (scenario *scenario) limitPurgeSize(gateway *machine, maxBytes uint64) {
 	_, failure := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.PurgeSettings, *pb.Error)) {
 		service.ChangeSettings(&pb.ChangePurgeSettingsRequest{MaxBytes: maxBytes}, "", done)
