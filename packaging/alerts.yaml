@@ -29,11 +29,14 @@ groups:
         annotations:
           summary: Deleted data is still on a disk after the erasure deadline.
       - alert: TidemarkDiskLow
-        expr: tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15
+        # On a small disk, the reserve below which puts are refused can be a quarter, up to 2 GiB.
+        expr: |
+          tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.15
+            or (tidemark_disk_available_bytes / tidemark_disk_total_bytes < 0.3 and tidemark_disk_available_bytes < 3 * 2^30)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has less than 15% of its disk free."
+          summary: "{{ $labels.instance }} has only {{ $value | humanizePercentage }} of its disk free."
       - alert: TidemarkDiskStalled
         expr: avg_over_time(tidemark_disk_stalled[5m]) > 0.2
         labels: {severity: warning}

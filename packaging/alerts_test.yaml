@@ -9,8 +9,8 @@ tests:
       - {series: 'tidemark_under_replicated_shards{job="tidemark",instance="b"}', values: 0x10 7x5 0x13 7x30}
       - {series: 'tidemark_erasure_lag_seconds{job="tidemark",instance="b"}', values: 50000x30 90000x30}
       - {series: 'tidemark_erasure_deadline_seconds{job="tidemark",instance="b"}', values: 86400x60}
-      - {series: 'tidemark_disk_available_bytes{job="tidemark",instance="b"}', values: 20x30 10x30}
-      - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="b"}', values: 100x60}
+      - {series: 'tidemark_disk_available_bytes{job="tidemark",instance="b"}', values: 20e9x30 10e9x30}
+      - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="b"}', values: 100e9x60}
       - {series: 'tidemark_disk_stalled{job="tidemark",instance="b"}', values: 0x30 1x30}
       - {series: 'tidemark_degraded{job="tidemark",instance="b",symptom="slow disk"}', values: 0x10 1 0x18 1x30}
       - {series: 'process_start_time_seconds{job="tidemark",instance="b"}', values: 0x10 1x19 2+1x30}
@@ -26,6 +26,15 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 59m
         exp_samples: [{labels: "{}", value: 12}]
+  - name: a small disk nears its reserve
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_disk_available_bytes{job="tidemark",instance="a"}', values: 2.2e9x10}
+      - {series: 'tidemark_disk_total_bytes{job="tidemark",instance="a"}', values: 8e9x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TidemarkDiskLow",alertstate="firing"})
+        eval_time: 9m
+        exp_samples: [{labels: "{}", value: 1}]
   - name: no node runs
     input_series:
       - {series: 'up{job="tidemark",instance="a"}', values: 0x5}
