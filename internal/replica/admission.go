@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -158,22 +156,4 @@ func (replica *Replica) checkLeader() *pb.Error {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "has not yet compared its clock with its peers'")
 	}
 	return nil
-}
-
-// checkDiskSpace refuses puts while a live replica's disk is full. Deletes use the reserved space.
-func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
-	replica := proposer.replica
-	var fullNode identity.NodeID
-	if replica.host.isDiskFull {
-		fullNode = replica.host.Node
-	}
-	for _, follower := range replica.leadership.followers {
-		if follower.isDiskFull && replica.isLive(follower.ID) {
-			fullNode = follower.ID.GetNode()
-		}
-	}
-	if fullNode == 0 || !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {
-		return nil
-	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d refuses puts: the disk of node %d is full", replica.shardID, fullNode)
 }

@@ -27,9 +27,7 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
-	if replica.host.isDiskFull {
-		flags |= flagDiskFull
-	}
+	flags |= replica.host.diskFlags
 	if replica.lag.isLagging() {
 		flags |= flagLagging
 	}

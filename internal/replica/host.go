@@ -132,7 +132,9 @@ type Host struct {
 	runningReadCount atomic.Int64
 	readMemory       readMemory
 	isApplyPaused    bool
-	isDiskFull       bool
+	// diskFlags and refusesEntries hold the DiskState.
+	diskFlags      messageFlags
+	refusesEntries bool
 
 	// Method values, bound once to avoid an allocation in each cycle.
 	closeBatchesFunc, processChangedFunc, submitAppliesFunc, submitReadsFunc func()
@@ -197,9 +199,6 @@ func (host *Host) SetApplyPaused(isPaused bool) {
 	}
 	host.isApplyPaused = isPaused
 }
-
-// SetDiskFull makes the shards with a replica on this node refuse puts, or accept them again.
-func (host *Host) SetDiskFull(isFull bool) { host.isDiskFull = isFull }
 
 // SendMessage sends message to the node of message.To.
 func (host *Host) SendMessage(message *Message) {

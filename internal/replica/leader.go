@@ -69,7 +69,7 @@ type follower struct {
 	rank        int
 	commitIndex uint64
 	isVerified  bool
-	isDiskFull  bool
+	diskFlags   messageFlags
 	isLagging   bool
 	// needsHeartbeat is true until it responds after a change of its liveness or rank.
 	needsHeartbeat bool
@@ -157,7 +157,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 		return
 	}
 	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
-	follower.isDiskFull, follower.isLagging = message.hasFlag(flagDiskFull), message.hasFlag(flagLagging)
+	follower.diskFlags, follower.isLagging = message.flags&diskFlags, message.hasFlag(flagLagging)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()
@@ -224,7 +224,7 @@ func (leadership *leadership) tickLeader(now time.Duration) {
 	replica := leadership.replica
 	lastIndex, commitIndex := replica.raft.GetLastIndex(), replica.raft.GetCommitIndex()
 	for _, follower := range leadership.followers {
-		isHealthy := follower.isVerified && !follower.isDiskFull && !follower.isLagging && !follower.needsHeartbeat
+		isHealthy := follower.isVerified && follower.diskFlags == 0 && !follower.isLagging && !follower.needsHeartbeat
 		hasSentEntries := isHealthy && follower.MatchIndex+1 == follower.NextIndex
 		isCurrent := hasSentEntries && (follower.batch.IsHeld() || follower.commitIndex >= commitIndex && follower.MatchIndex == lastIndex)
 		isLive := replica.isLive(follower.ID)

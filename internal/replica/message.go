@@ -66,20 +66,22 @@ const (
 type messageFlags uint16
 
 const (
-	flagVerified      messageFlags = 1 << iota // The sender is Current.
-	flagIntact                                 // The sender has lost no state.
-	flagLeader                                 // The sender leads.
-	flagIncarnations                           // The header has the two incarnations.
-	flagDiskFull                               // The sender's disk has no space for puts.
-	flagLazy                                   // The message is not worth a packet of its own, and neither is its response.
-	flagReject                                 // Encodes Raft.IsRejected.
-	flagForced                                 // Encodes Raft.IsForced.
-	flagNeedsSnapshot                          // On KindApplied: the sender's log lacks the receiver's entry.
-	flagDataLoss                               // The sender knows that it has lost data, and has not been Current since.
-	flagLagging                                // The sender applies entries at least LagThreshold after their commit.
-	flagEpoch                                  // The header has an epoch.
-	flagEpochApplied                           // The sender has applied the first entry of that epoch.
-	flagRejoin                                 // The header has receiverRejoin.
+	flagVerified       messageFlags = 1 << iota // The sender is Current.
+	flagIntact                                  // The sender has lost no state.
+	flagLeader                                  // The sender leads.
+	flagIncarnations                            // The header has the two incarnations.
+	flagDiskFull                                // The sender's disk has no space for puts.
+	flagLazy                                    // The message is not worth a packet of its own, and neither is its response.
+	flagReject                                  // Encodes Raft.IsRejected.
+	flagForced                                  // Encodes Raft.IsForced.
+	flagNeedsSnapshot                           // On KindApplied: the sender's log lacks the receiver's entry.
+	flagDataLoss                                // The sender knows that it has lost data, and has not been Current since.
+	flagLagging                                 // The sender applies entries at least LagThreshold after their commit.
+	flagEpoch                                   // The header has an epoch.
+	flagEpochApplied                            // The sender has applied the first entry of that epoch.
+	flagRejoin                                  // The header has receiverRejoin.
+	flagNoPointDeletes                          // DiskState.RefusesPointDeletes of the sender.
+	flagNoWrites                                // DiskState.RefusesWrites of the sender.
 )
 
 // Message goes from one replica of a shard to another.

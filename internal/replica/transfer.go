@@ -95,6 +95,8 @@ func (leadership *leadership) transferIfIneligible() {
 	switch {
 	case !monitor.CanLead(replica.host.Node):
 		leadership.requestTransfer()
+	case replica.host.refusesEntries && replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime:
+		leadership.transferToNodeWithSpace()
 	case replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime && !leadership.hasQuorumOf(isHealthy):
 		for _, follower := range leadership.followers {
 			if node := follower.ID.GetNode(); monitor.IsBetterConnected(node) && replica.TransferLeadership(node) == nil {

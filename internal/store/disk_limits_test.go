@@ -2,15 +2,18 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // fillDisk leaves freeBytes of a 64 MiB disk, as another program might.
@@ -98,4 +101,114 @@ func (system *handleCountingFS) Open(path string) (env.File, error) {
 func (file countedFile) Close() error {
 	file.system.openCount--
 	return file.File.Close()
+}
+
+func (cluster *testCluster) makeDelete(key string) *pb.Request {
+	deletion := cluster.makePut(key, "")
+	deletion.Write.Mutations[0].Delete = true
+	return deletion
+}
+
+func (cluster *testCluster) makeRangeDelete(span keyspan.Span) *pb.Request {
+	deletion := cluster.makePut("", "")
+	deletion.Write.Mutations, deletion.Write.RangeDeletes = nil, []*pb.Span{pb.NewSpan(span)}
+	deletion.Write.Cutoff = deletion.Write.Id.Timestamp
+	return deletion
+}
+
+// writeUntilRefused returns the first error of the leader, or nil after maxCount requests with incompressible keys of 2 KiB.
+func (cluster *testCluster) writeUntilRefused(maxCount int, makeRequest func(key string) *pb.Request) *pb.Error {
+	key, random := make([]byte, 2<<10), rand.NewChaCha8([32]byte{})
+	for range maxCount {
+		_, _ = random.Read(key)
+		response := cluster.sendRequest(cluster.waitForLeader(), makeRequest("row"+string(key)), 5*time.Second)
+		require.NotNil(cluster.t, response, "a write got no response")
+		if response.Error != nil {
+			return response.Error
+		}
+		cluster.world.RunFor(5 * time.Millisecond)
+	}
+	return nil
+}
+
+func TestPointDeletesLeaveSpaceForRangeDeletes(t *testing.T) {
+	for name, hasFullLeader := range map[string]bool{"three followers": false, "all nodes": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			cluster.restartWithHistory(time.Hour)
+			fullNodes := cluster.listFollowers()[:3]
+			if hasFullLeader {
+				fullNodes = cluster.nodes
+			}
+			for _, node := range fullNodes {
+				cluster.fillDisk(node, 7<<20)
+			}
+			for range 10 { // A client repeats refused deletes.
+				failure := cluster.writeUntilRefused(5000, cluster.makeDelete)
+				require.Equal(t, pb.ErrorCode_ERROR_CODE_DISK_FULL, failure.GetCode(), "%v", failure)
+				cluster.world.RunFor(time.Second)
+			}
+			require.Equal(t, "value", cluster.get("first"))
+			cluster.sendToLeader(cluster.makeRangeDelete(keyspan.Span{Start: []byte("row")}))
+			cluster.restartWithHistory(time.Second)
+			cluster.waitUntil("puts are accepted", time.Minute, func() bool { return cluster.getPutRefusal() == "" })
+			cluster.waitUntil("the deletes free their space", time.Minute, func() bool { return cluster.getMaxFileBytes(".table") < 1<<20 })
+		})
+	}
+}
+
+func TestRangeDeleteIsAppliedAlthoughFullBuffersCannotBeFlushed(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		node.process.SetStalled(env.TaskFlush, true)
+	}
+	for index := 0; cluster.waitForLeader().store.engine.GetBufferBytes() <= DivideMemory(cluster.memoryBytes).WriteBufferBytes*5/4; index++ {
+		cluster.put(fmt.Sprint("row", index), makeIncompressibleValue(8<<10))
+	}
+	for _, node := range cluster.nodes {
+		cluster.fillDisk(node, 1<<20)
+		node.process.SetStalled(env.TaskFlush, false)
+	}
+	cluster.world.RunFor(time.Second)
+	cluster.sendToLeader(cluster.makeRangeDelete(keyspan.Span{Start: []byte("row")}))
+	require.Empty(t, cluster.get("row0"))
+}
+
+func TestRangeDeletesLeaveSpaceForAStart(t *testing.T) {
+	for _, fullCount := range []int{1, 5} {
+		t.Run(fmt.Sprint(fullCount, " full"), func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			cluster.restartWithHistory(time.Hour)
+			cluster.put("unflushed", "value")
+			fullNodes := append([]*testNode{cluster.waitForLeader()}, cluster.listFollowers()...)[:fullCount]
+			for _, node := range fullNodes {
+				cluster.fillDisk(node, 1<<20)
+			}
+			var failure *pb.Error
+			for range 300 {
+				span := keyspan.FromKey([]byte(makeIncompressibleValue(4 << 10)))
+				failure = cluster.sendRequest(cluster.waitForLeader(), cluster.makeRangeDelete(span), 5*time.Second).GetError()
+				cluster.world.RunFor(20 * time.Millisecond)
+			}
+			require.Equal(t, fullCount == 5, failure.GetCode() == pb.ErrorCode_ERROR_CODE_DISK_FULL, "%v", failure)
+			for _, node := range fullNodes {
+				require.Less(t, node.store.log.GetSyncDelay(), 100*time.Millisecond, "the log waits for space")
+				node.kill()
+				cluster.startNode(node)
+				require.NoError(t, node.fileSystem.Remove("/data/filler"))
+				cluster.waitUntil("a verified replica", 10*time.Second, node.isVerified)
+			}
+			cluster.put("last", "value")
+		})
+	}
+}
+
+func TestLeaderWhoseTablesStallHandsOver(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	stalled := cluster.waitForLeader()
+	stalled.process.SetStalled(env.TaskFlush, true)
+	cluster.fillShard()
+	require.NotEqual(t, stalled.id, cluster.waitForLeader().id)
+	stalled.process.SetStalled(env.TaskFlush, false)
+	cluster.waitUntil("the node may lead", time.Minute, func() bool { return stalled.liveness.CanLead(stalled.id) })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 const tableDirectoryName, logDirectoryName = "tables", "log"
@@ -26,8 +27,41 @@ func (budgets Budgets) getLogReserve(usage env.DiskUsage) uint64 {
 	return budgets.getDiskReserve(usage) / 4
 }
 
+// judgeDiskSpace returns what the node refuses at usage. Each step keeps space for the later ones:
+//
+//	reserve     1/2              1/4             1/8             1/16            0
+//	|------------|----------------|---------------|---------------|---------------|
+//	 point        compactions and  range deletes   commands that   the node's
+//	 deletes      checkpoints                      free space      next start
+func (store *Store) judgeDiskSpace(usage env.DiskUsage) replica.DiskState {
+	const maxStartReserveBytes = 32 << 20
+	reserveBytes := store.options.Budgets.getDiskReserve(usage)
+	startReserveBytes := min(reserveBytes/16, maxStartReserveBytes)
+	return replica.DiskState{
+		RefusesPuts:         usage.AvailableBytes < reserveBytes,
+		RefusesPointDeletes: store.judgePointDeletes(usage.AvailableBytes, reserveBytes),
+		RefusesWrites:       usage.AvailableBytes < 2*startReserveBytes,
+		RefusesEntries:      usage.AvailableBytes < startReserveBytes,
+	}
+}
+
+// judgePointDeletes reports whether point deletes must be refused. Each adds a version, and frees nothing until the
+// history has passed. A small allowance keeps occasional ones working on a disk that something else has filled.
+func (store *Store) judgePointDeletes(availableBytes, reserveBytes uint64) (isRefused bool) {
+	state, bufferBytes := &store.maintenance, store.engine.GetBufferBytes()
+	if availableBytes >= min(reserveBytes/2+uint64(bufferBytes), reserveBytes) {
+		state.deleteAllowanceEnd = 0
+		return false
+	}
+	writtenBytes := store.engine.GetStats().FlushedBytes + bufferBytes
+	if state.deleteAllowanceEnd == 0 {
+		state.deleteAllowanceEnd = writtenBytes + min(int64(reserveBytes/16), store.options.Budgets.WriteBufferBytes/8)
+	}
+	return writtenBytes > state.deleteAllowanceEnd || bufferBytes > store.getBufferBudget()
+}
+
 // reservingFS keeps tables out of the log's reserve. A flush, compaction or snapshot
-// is retried after ENOSPC, whereas a failed write to the log or the manifest stops the node.
+// is retried after ENOSPC, whereas no shard of the node progresses while the log waits for space.
 type reservingFS struct {
 	env.FS
 	budgets Budgets
@@ -115,11 +149,13 @@ func (store *Store) reclaimFiles() {
 			store.fail(fmt.Errorf("reclaim disk space: %w", err))
 			return
 		}
-		isFull := usage.AvailableBytes < store.options.Budgets.getDiskReserve(usage)
+		diskState := store.judgeDiskSpace(usage)
+		isFull := diskState.RefusesPuts
 		if isFull && !store.maintenance.isDiskFull {
 			store.options.Logger.Warn("the disk is nearly full; puts are refused", "available_bytes", usage.AvailableBytes)
 		}
 		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
-		store.host.SetDiskFull(isFull)
+		store.maintenance.refusesPointDeletes = diskState.RefusesPointDeletes
+		store.host.SetDiskState(diskState)
 	})
 }

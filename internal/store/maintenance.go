@@ -26,8 +26,12 @@ type maintenanceState struct {
 	compactions                                         compactionState
 	scrub                                               scrubState
 	isReclaiming                                        bool
-	isDiskFull                                          bool
+	isDiskFull, refusesPointDeletes                     bool
 	diskUsage                                           env.DiskUsage
+	// deleteAllowanceEnd is the sum of flushed and buffered bytes up to which a node that is short of space accepts point deletes.
+	deleteAllowanceEnd int64
+	// pauseStartTime is when the applies were paused, or zero.
+	pauseStartTime time.Duration
 
 	// checkedBufferBytes is the size of the write buffers at the last enforceBufferBudget.
 	checkedBufferBytes int64
@@ -85,10 +89,31 @@ func (store *Store) enforceBufferBudget() {
 	budget := store.getBufferBudget()
 	bufferBytes := store.engine.GetBufferBytes()
 	store.maintenance.checkedBufferBytes = bufferBytes
-	store.host.SetApplyPaused(bufferBytes > budget*5/4)
-	if excessBytes := bufferBytes - budget*3/4; excessBytes > 0 {
+	pauseBytes, flushBytes := budget*5/4, budget*3/4
+	if store.maintenance.refusesPointDeletes {
+		// No new rows arrive, and only applied range deletes and GC thresholds can make room for the buffers.
+		// The buffers count against the free space with their size in memory until they are flushed.
+		pauseBytes, flushBytes = store.options.Budgets.WriteBufferBytes*3/2, budget/8
+	}
+	isPaused := bufferBytes > pauseBytes
+	if !isPaused {
+		store.maintenance.pauseStartTime = 0
+	} else if store.maintenance.pauseStartTime == 0 {
+		store.maintenance.pauseStartTime = store.options.Loop.GetMonotonicTime()
+	}
+	store.host.SetApplyPaused(isPaused)
+	if excessBytes := bufferBytes - flushBytes; excessBytes > 0 {
 		store.flushLargestBuffers(excessBytes)
 	}
+}
+
+// getFlushDelay returns for how much longer than a burst of writes explains the applies have waited for a flush.
+func (store *Store) getFlushDelay() time.Duration {
+	const maxBurstPause = 2 * time.Second
+	if store.maintenance.pauseStartTime == 0 {
+		return 0
+	}
+	return max(store.options.Loop.GetMonotonicTime()-store.maintenance.pauseStartTime-maxBurstPause, 0)
 }
 
 // flushLargestBuffers checkpoints the replicas with the largest write buffers, until the checkpoints
@@ -142,7 +167,9 @@ func (store *Store) truncateLog() {
 		(len(store.shardsByID) == 0 && lowestTimestamp != hlc.MaxTimestamp) || store.mustReleaseLog(physicalTime)
 	// A segment that is released early can be overwritten before it is due, and so be recycled.
 	isAging := store.log.GetRecyclableTimestamp() < store.getScheduledErasureTarget(physicalTime).Add(3*store.getErasureSlack())
-	if logBytes <= limit && !isOld && !isAging {
+	// Range deletes must not grow the log on a disk that is short of space.
+	isSpaceNeeded := store.maintenance.refusesPointDeletes && store.log.GetRecyclableTimestamp() != hlc.MaxTimestamp
+	if logBytes <= limit && !isOld && !isAging && !isSpaceNeeded {
 		return
 	}
 	now, rotationInterval := store.options.Loop.GetMonotonicTime(), min(store.getErasureSlack()/2, 5*time.Second)

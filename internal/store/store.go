@@ -175,8 +175,11 @@ func (store *Store) Close() error {
 	return errors.Join(store.log.Close(), store.engine.Close())
 }
 
-// GetSyncDelay returns the age of the log write in progress, plus the time for those that wait.
-func (store *Store) GetSyncDelay() time.Duration { return store.log.EstimateBacklogDelay() }
+// GetSyncDelay returns the age of the log write in progress, plus the time for those that wait. The tables may
+// be on another volume, so a flush that holds up the applies counts too.
+func (store *Store) GetSyncDelay() time.Duration {
+	return max(store.log.EstimateBacklogDelay(), store.getFlushDelay())
+}
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
 func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {

@@ -1,0 +1,89 @@
+package replica
+
+import (
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// DiskState says what a node has no space for. A leader never refuses the commands that finish writes or free space.
+type DiskState struct {
+	// RefusesPuts and RefusesPointDeletes apply to every shard that has a replica on the node.
+	RefusesPuts, RefusesPointDeletes bool
+	// RefusesWrites applies to the shards that have no quorum without such nodes, and includes range deletes.
+	RefusesWrites bool
+	// RefusesEntries makes the node's followers fall behind, and its leaders hand over.
+	RefusesEntries bool
+}
+
+const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites
+
+// SetDiskState replaces the state of the node's disk.
+func (host *Host) SetDiskState(state DiskState) {
+	host.diskFlags, host.refusesEntries = 0, state.RefusesEntries
+	if state.RefusesPuts {
+		host.diskFlags |= flagDiskFull
+	}
+	if state.RefusesPointDeletes {
+		host.diskFlags |= flagNoPointDeletes
+	}
+	if state.RefusesWrites {
+		host.diskFlags |= flagNoWrites
+	}
+}
+
+// findFullNode returns the node of a live replica that reports flag, or zero.
+func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
+	replica := leadership.replica
+	for _, follower := range leadership.followers {
+		if follower.diskFlags&flag != 0 && replica.isLive(follower.ID) {
+			return follower.ID.GetNode()
+		}
+	}
+	if replica.host.diskFlags&flag != 0 {
+		return replica.host.Node
+	}
+	return 0
+}
+
+// hasQuorumWithSpace reports whether the shard can commit without the replicas that refuse writes.
+func (leadership *leadership) hasQuorumWithSpace() bool {
+	replica := leadership.replica
+	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
+		if id == replica.id {
+			return replica.host.diskFlags&flagNoWrites == 0
+		}
+		return replica.isLive(id) && leadership.findFollower(id).diskFlags&flagNoWrites == 0
+	})
+}
+
+// checkDiskSpace reports why the replicas' disks have no space for request.
+func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
+	leadership := proposer.replica.leadership
+	if leadership.findFullNode(diskFlags) == 0 {
+		return nil
+	}
+	refuse := func(refused string, node identity.NodeID) *pb.Error {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d refuses %s: the disk of node %d is full", proposer.replica.shardID, refused, node)
+	}
+	if slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {
+		return refuse("puts", leadership.findFullNode(diskFlags))
+	}
+	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace() {
+		return refuse("all writes", node)
+	}
+	if node := leadership.findFullNode(flagNoPointDeletes); node != 0 && len(request.Mutations) > 0 {
+		return refuse("point deletes, which take space, but accepts range deletes", node)
+	}
+	return nil
+}
+
+// transferToNodeWithSpace hands the leadership to a follower that accepts writes, if there is one.
+func (leadership *leadership) transferToNodeWithSpace() {
+	for _, follower := range leadership.followers {
+		if follower.diskFlags&flagNoWrites == 0 && leadership.replica.TransferLeadership(follower.ID.GetNode()) == nil {
+			return
+		}
+	}
+}
