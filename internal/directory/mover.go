@@ -91,13 +91,22 @@ func (mover *mover) makeTopology() *placement.Topology {
 	for _, node := range slices.Concat(mover.copysets...) {
 		isMember[node] = true
 	}
+	activeIDsByAddress := map[string]identity.NodeID{}
+	for _, id := range mover.catalog.nodeIDs {
+		if record := mover.catalog.getNode(id); IsActive(record) {
+			activeIDsByAddress[record.Address] = id
+		}
+	}
 	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
 	for index, id := range mover.catalog.nodeIDs {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
 		nodes[index] = placement.Node{
 			ID: id, Zone: record.Zone, IsLive: summary != nil, IsLastingOutlier: mover.history.IsLastingOutlier(id, now),
 			IsLeaving: !IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
-			IsFull:    summary.GetIsDiskFull(),
+			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
+		}
+		if record.State == pb.NodeState_NODE_STATE_DESTROYED {
+			nodes[index].IsDestroyed, nodes[index].Successor = true, activeIDsByAddress[record.Address]
 		}
 		if mover.nodes[id].addressCheck.failure != "" { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true
@@ -164,6 +173,9 @@ func (mover *mover) applyPlan(plan placement.Plan) {
 	if !plan.NeedsBalancing {
 		mover.balancedTime = now
 	}
+	for _, descriptor := range plan.Cancellations {
+		mover.sendOrder(descriptor, &directorypb.ShardOrder{CancelMove: true})
+	}
 	for _, move := range plan.Moves {
 		shardID := move.Descriptor.GetShardID()
 		if move.Target == nil {
@@ -203,7 +215,11 @@ func (mover *mover) advanceMove(shardID identity.ShardID) {
 		mover.nextPlanTime = 0
 		return
 	}
-	mover.sendOrder(descriptor, &directorypb.ShardOrder{AddNodeId: uint32(step.Add), ReplacesId: uint64(step.Replaces)})
+	order := &directorypb.ShardOrder{AddNodeId: uint32(step.Add), ReplacesId: uint64(step.Replaces)}
+	if step.Add == 0 {
+		order = &directorypb.ShardOrder{RemoveReplicaId: uint64(step.Replaces)}
+	}
+	mover.sendOrder(descriptor, order)
 }
 
 // sendOrder makes one attempt, unless an order for the same descriptor may still take effect.
@@ -246,6 +262,8 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 		return newInvalidError("%s", mover.nodes[to].addressCheck.failure)
 	case !mover.topology.GetNode(to).CanReceive():
 		return newInvalidError("node %d cannot receive a replica: it is unknown, full or being removed", to)
+	case mover.moves[shardID] == nil && !placement.IsChanging(descriptor) && !mover.topology.HasSpace(voters, target, mover.usages[shardID].GetBytes()):
+		return newInvalidError("node %d has too little space above its reserve for shard %d", to, shardID)
 	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):
 		return newInvalidError("the move would put too many replicas of shard %d in zone %q", shardID, mover.topology.GetNode(to).Zone)
 	case mover.moves[shardID] != nil:

@@ -190,7 +190,8 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 	summary := &directorypb.NodeSummary{
 		NodeId: uint32(options.NodeID), ReplicaCount: uint32(len(replicas) + len(corruptIDs)),
 		DiskTotalBytes: stats.DiskTotalBytes, DiskAvailableBytes: stats.DiskAvailableBytes, IsDiskFull: stats.IsDiskFull,
-		CanLead: options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
+		DiskSpareBytes: options.Store.GetDiskSpareBytes(),
+		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 	}
 	for _, shardID := range corruptIDs {

@@ -20,8 +20,13 @@ type Node struct {
 	IsLive bool
 	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
 	IsLeaving bool
+	// IsDestroyed is true if its disk was declared destroyed. Successor is then the active node with its address, or zero.
+	IsDestroyed bool
+	Successor   identity.NodeID
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
+	// SpareBytes is the free space above its reserve, or zero if unknown.
+	SpareBytes uint64
 	// IsLastingOutlier permits moves that reduce the node's deviation. History decides it.
 	IsLastingOutlier bool
 }
@@ -173,6 +178,29 @@ func (topology *Topology) canMove(voters, target Copyset) bool {
 	})
 }
 
+// HasSpace reports whether each node of target that is not in voters has room for byteCount bytes.
+func (topology *Topology) HasSpace(voters, target Copyset, byteCount uint64) bool {
+	return !slices.ContainsFunc(target, func(member identity.NodeID) bool {
+		spareBytes := topology.GetNode(member).SpareBytes
+		return !voters.Contains(member) && spareBytes != 0 && spareBytes < byteCount
+	})
+}
+
+// findSurplusVoter returns a destroyed voter that no node is left to replace, or zero. Three voters remain. A fifth is surplus
+// only if its successor is a voter, because a cluster of five nodes keeps its quorum of three while it waits for a new one.
+func (topology *Topology) findSurplusVoter(voters Copyset) identity.NodeID {
+	const minVoterCount = 3
+	if len(voters) <= max(minVoterCount, topology.getCopysetSize()) {
+		return 0
+	}
+	for _, voter := range voters {
+		if node := topology.GetNode(voter); node.IsDestroyed && (len(voters) < ReplicationFactor || voters.Contains(node.Successor)) {
+			return voter
+		}
+	}
+	return 0
+}
+
 func (topology *Topology) isLive(copyset Copyset) bool {
 	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return !topology.GetNode(member).IsLive })
 }
@@ -187,13 +215,14 @@ func (topology *Topology) hasLiveQuorum(descriptor *pb.ShardDescriptor) bool {
 
 // Step is one membership change.
 type Step struct {
+	// Add is zero if the shard loses a voter.
 	Add identity.NodeID
 	// Replaces is zero if the shard gains a voter.
 	Replaces identity.ReplicaID
 }
 
-// GetNextStep returns the next change that brings a shard to target, and false if every node of
-// target is a voter. It replaces unreachable replicas first and the leader last, and replaces
+// GetNextStep returns the next change that brings a shard to target, and false if there is
+// none. It replaces unreachable replicas first and the leader last, and replaces
 // within a zone where it can, so that intermediate configurations keep the zone limit.
 func (topology *Topology) GetNextStep(descriptor *pb.ShardDescriptor, leader identity.NodeID, target Copyset) (Step, bool) {
 	const unreachableScore, zoneLimitScore, followerScore = 8, 4, 2
@@ -226,5 +255,8 @@ func (topology *Topology) GetNextStep(descriptor *pb.ShardDescriptor, leader ide
 			}
 		}
 	}
-	return best, best.Add != 0
+	if surplus := topology.findSurplusVoter(voters); best.Add == 0 && surplus != 0 && !target.Contains(surplus) {
+		best.Replaces = descriptor.FindReplica(surplus).GetReplicaID()
+	}
+	return best, best != Step{}
 }

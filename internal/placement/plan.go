@@ -47,6 +47,8 @@ type Plan struct {
 	// Moves is in the order of application.
 	Moves  []Move
 	Splits []Split
+	// Cancellations are the shards with a learner on a node that runs, but cannot receive a replica.
+	Cancellations []*pb.ShardDescriptor
 	// NeedsBalancing is true if there would be more moves with CanBalance, or might be.
 	NeedsBalancing bool
 	// Outliers begins with the furthest from the mean.
@@ -154,8 +156,11 @@ func (planner *planner) describeShard(shard *Shard) plannedShard {
 		target = nil
 	}
 	for _, replica := range shard.Descriptor.Replicas {
-		// A leader finishes a step by itself, also one that an earlier planner began.
-		if target == nil && !replica.IsVoter() && planner.GetNode(replica.GetNode()).IsLive {
+		switch node := planner.GetNode(replica.GetNode()); {
+		case replica.IsVoter() || !node.IsLive:
+		case !node.CanReceive():
+			planner.plan.Cancellations = append(planner.plan.Cancellations, shard.Descriptor)
+		case target == nil: // A leader finishes a step by itself, also one that an earlier planner began.
 			target = voters.Replace(identity.ReplicaID(replica.ReplacesId).GetNode(), replica.GetNode())
 		}
 	}
@@ -184,7 +189,7 @@ func (planner *planner) canStartMove(shard *plannedShard, target Copyset) bool {
 			return false
 		}
 	}
-	return planner.moveCosts[shard.Leader] <= limit && planner.canMove(shard.voters, target)
+	return planner.moveCosts[shard.Leader] <= limit && planner.canMove(shard.voters, target) && planner.HasSpace(shard.voters, target, shard.Bytes)
 }
 
 func (planner *planner) chargeMove(shard *plannedShard, target Copyset) {
@@ -241,7 +246,7 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 	lowestCount, lowestLoad := math.MaxInt, math.Inf(1)
 	consider := func(copyset Copyset) {
 		count := copyset.countMissing(shard.voters)
-		if count > lowestCount || !planner.canMove(shard.voters, copyset) {
+		if count > lowestCount || !planner.canMove(shard.voters, copyset) || !planner.HasSpace(shard.voters, copyset, shard.Bytes) {
 			return
 		}
 		if load := planner.sumLoads(copyset).dot(shard.load); count < lowestCount || load < lowestLoad {
@@ -258,7 +263,7 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 			consider(copyset)
 		}
 	}
-	if best != nil && lowestCount > 0 && planner.canStartMove(shard, best) {
+	if best != nil && (lowestCount > 0 || planner.findSurplusVoter(shard.voters) != 0) && planner.canStartMove(shard, best) {
 		planner.startMove(shard, best)
 	}
 }

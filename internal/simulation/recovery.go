@@ -99,6 +99,8 @@ type shardReplicas struct {
 	// descriptor is the newest among them.
 	descriptor *pb.ShardDescriptor
 	infos      map[identity.NodeID]store.ReplicaInfo
+	// expectedCount is five, unless the cluster has fewer machines.
+	expectedCount int
 }
 
 func (cluster *cluster) listShards() (shards []*shardReplicas) {
@@ -106,7 +108,8 @@ func (cluster *cluster) listShards() (shards []*shardReplicas) {
 		for _, info := range machine.node.Store.ListReplicas() {
 			index := slices.IndexFunc(shards, func(shard *shardReplicas) bool { return shard.descriptor.Id == info.Descriptor.Id })
 			if index < 0 {
-				index, shards = len(shards), append(shards, &shardReplicas{info.Descriptor, map[identity.NodeID]store.ReplicaInfo{}})
+				index = len(shards)
+				shards = append(shards, &shardReplicas{info.Descriptor, map[identity.NodeID]store.ReplicaInfo{}, min(founderCount, cluster.machineCount)})
 			}
 			shards[index].infos[machine.id] = info
 			if info.Descriptor.Generation > shards[index].descriptor.Generation {
@@ -117,7 +120,7 @@ func (cluster *cluster) listShards() (shards []*shardReplicas) {
 	return shards
 }
 
-// findProblem returns nil if every machine runs, and every shard has a leader and five verified voters.
+// findProblem returns nil if every machine runs, and every shard has a leader and all its voters verified.
 func (cluster *cluster) findProblem() error {
 	for _, machine := range cluster.machines {
 		if machine.node == nil {
@@ -138,7 +141,7 @@ func (cluster *cluster) findProblem() error {
 
 func (shard *shardReplicas) findProblem() error {
 	descriptor, leaderCount := shard.descriptor, 0
-	if len(descriptor.Replicas) != founderCount {
+	if len(descriptor.Replicas) != shard.expectedCount {
 		return fmt.Errorf("shard %d has %d replicas", descriptor.Id, len(descriptor.Replicas))
 	}
 	for _, member := range descriptor.Replicas {

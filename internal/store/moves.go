@@ -21,3 +21,18 @@ func (store *Store) CancelMove(id identity.ShardID) {
 		leader.CancelMove()
 	}
 }
+
+// RemoveVoter starts to remove a voter from a shard that this node leads.
+func (store *Store) RemoveVoter(id identity.ShardID, voter identity.ReplicaID, done func(*pb.Error)) {
+	if leader, failure := store.findReplica(id); failure != nil {
+		done(failure)
+	} else {
+		leader.RemoveVoter(voter, done)
+	}
+}
+
+// GetDiskSpareBytes returns the free space above the reserve, which new replicas may use.
+func (store *Store) GetDiskSpareBytes() uint64 {
+	usage := store.maintenance.diskUsage
+	return usage.AvailableBytes - min(usage.AvailableBytes, store.options.Budgets.getDiskReserve(usage))
+}

@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// replaceDiskEarly gives a follower of the directory an empty disk at once. The directory accepts that the old one is destroyed only after its report
+// timeout, so the new node becomes an additional voter.
+func (scenario *scenario) replaceDiskEarly() {
+	lost := scenario.machines[slices.IndexFunc(scenario.machines, func(machine *machine) bool { return !machine.node.Directory.IsLeader() })]
+	lost.powerOff(time.Millisecond)
+	scenario.damaged[lost.id] = true
+	lost.replaceDisk()
+	require.True(scenario.t, scenario.waitUntil(func() bool {
+		return slices.ContainsFunc(scenario.listShards(), func(shard *shardReplicas) bool {
+			incoming, _ := listVoterSets(shard.descriptor)
+			return len(incoming) > scenario.machineCount
+		})
+	}, time.Minute))
+}
+
+func makeSmallCluster(machineCount int) func(*parameters) {
+	return func(parameters *parameters) {
+		parameters.machineCount, parameters.missingFounderCount, parameters.shardCount = machineCount, founderCount-machineCount, 2
+	}
+}
+
+func TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded(t *testing.T) {
+	for _, machineCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(machineCount, " nodes"), func(t *testing.T) {
+			runScenario(t, makeSmallCluster(machineCount), func(scenario *scenario) {
+				for range 2 {
+					scenario.putKey(1, 2)
+					scenario.replaceDiskEarly()
+					scenario.requireProgress(scenario.findProblem)
+					require.NoError(t, scenario.failure)
+				}
+				scenario.listVoters()[0].kill(forever)
+				scenario.runFor(2 * time.Second)
+				scenario.putKey(2, 1)
+				require.Nil(t, scenario.tryScan())
+			})
+		})
+	}
+}
+
+func TestDestroyedVoterIsRemovedDuringFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runScript(t, seed, makeSmallCluster(3+int(seed%2)), func(scenario *scenario) {
+				scenario.replaceDiskEarly()
+				// The faults begin with the first joint configuration.
+				require.True(t, scenario.runUntil(func() bool {
+					return slices.ContainsFunc(scenario.listShards(), func(shard *shardReplicas) bool {
+						incoming, outgoing := listVoterSets(shard.descriptor)
+						return len(incoming) < len(outgoing)
+					})
+				}, time.Minute))
+				scenario.faults = []Fault{FaultKill, FaultPowerLoss, FaultPause, FaultPartition, FaultDroppedMessages, FaultDelayedMessages}
+				scenario.loadDuration, scenario.callInterval, scenario.readBurstInterval = 2*time.Second, 20*time.Millisecond, time.Second
+				scenario.faultInterval, scenario.minFaultDuration, scenario.maxFaultDuration = 300*time.Millisecond, time.Millisecond, 700*time.Millisecond
+				scenario.actionInterval, scenario.faultsEnd = time.Second, scenario.getTime()+scenario.loadDuration
+				scenario.startLoad()
+				scenario.injectFault(scenario.drawTarget())
+				scenario.runFaultPhase()
+			})
+		})
+	}
+}
