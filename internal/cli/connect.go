@@ -39,7 +39,7 @@ func (app *app) connect() (*failoverConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &failoverConnection{addresses: app.endpoints, endpoints: channels, clusterID: &app.clusterID}, nil
+	return &failoverConnection{addresses: app.endpoints, endpoints: channels, clusterID: &app.clusterID, mayHaveChanged: &app.mayHaveChanged}, nil
 }
 
 // openChannels returns a channel to each of --endpoints. They are closed when the command ends.

@@ -38,6 +38,8 @@ type failoverConnection struct {
 	endpoints []*grpc.ClientConn
 	// clusterID is shared by the command's connections, and zero until an endpoint has answered.
 	clusterID *atomic.Uint64
+	// mayHaveChanged is shared likewise, and set once a change of roles, nodes or shards was sent and not refused.
+	mayHaveChanged *atomic.Bool
 	// preferredIndex is the endpoint that answered last.
 	preferredIndex atomic.Int64
 }
@@ -144,7 +146,9 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 		return err
 	}
 	field, sealSpans := pb.FindFenceField(request)
-	if field == nil {
+	if field == nil && isClusterChange(method) {
+		return connection.sendChange(ctx, method, request, response, options...)
+	} else if field == nil {
 		return connection.sendCall(ctx, method, request, response, options...)
 	}
 	for {
@@ -158,14 +162,22 @@ func (connection *failoverConnection) Invoke(ctx context.Context, method string,
 	}
 }
 
+// isClusterChange reports whether method changes roles, nodes, shards or the cluster's version.
+func isClusterChange(method string) bool {
+	return strings.HasPrefix(method, "/"+pb.Fleet_ServiceDesc.ServiceName+"/") && !readOnlyMethod.MatchString(method) ||
+		method == pb.Roles_ChangeRole_FullMethodName || method == pb.Admin_FinalizeVersion_FullMethodName
+}
+
 // sendChange fails with OUTCOME_UNKNOWN if a change of holds or purge settings was sent and not refused. The commands
-// on roles, nodes and shards report their own progress.
+// on roles, nodes and shards repeat their calls and wait for the effect, so mayHaveChanged decides their exit code.
 func (connection *failoverConnection) sendChange(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	var receiver peer.Peer
 	err := connection.sendCall(ctx, method, request, response, append(options, grpc.Peer(&receiver))...)
-	isUnanswered := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err))
-	isPurgesMethod := strings.HasPrefix(method, "/"+pb.Purges_ServiceDesc.ServiceName+"/")
-	if isPurgesMethod && isUnanswered && receiver.Addr != nil && !recipient.IsMismatch(err) {
+	isUnknown := slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, status.Code(err)) &&
+		receiver.Addr != nil && !recipient.IsMismatch(err)
+	if isClusterChange(method) && (err == nil || isUnknown) {
+		connection.mayHaveChanged.Store(true)
+	} else if isUnknown && strings.HasPrefix(method, "/"+pb.Purges_ServiceDesc.ServiceName+"/") {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the change may have been applied: %s", status.Convert(err).Message())
 	}
 	return err

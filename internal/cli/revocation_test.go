@@ -43,7 +43,7 @@ func TestRevokedUserIsRefusedByRestartingAndPausedNodes(t *testing.T) {
 		purge.Cutoff = runJSON[purgeRecord](cluster.commandRunner, "put", "acme/1", "hello").CommitTimestamp
 
 		require.NoError(t, interrupt())
-		require.Contains(t, cluster.requireExit(exitUnavailable, "role", "unassign", "purger", "app").stderr, "nodes [5] have not confirmed")
+		require.Contains(t, cluster.requireExit(exitOutcomeUnknown, "role", "unassign", "purger", "app").stderr, "nodes [5] have not confirmed")
 		if processID, _ := node.GetProcessID(); processID == 0 {
 			require.NoError(t, cluster.StartProcess(node))
 		} else {

@@ -52,6 +52,8 @@ type app struct {
 
 	// clusterID is that of the first answer. Every later call of the command must reach the same cluster.
 	clusterID atomic.Uint64
+	// mayHaveChanged is set once a change of roles, nodes or shards was sent and not refused.
+	mayHaveChanged atomic.Bool
 
 	// cleanups run in reverse order after the command.
 	cleanups []func()
@@ -113,7 +115,12 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitInvalidInput
 	}
-	return getExitCode(err)
+	code := getExitCode(err)
+	if app.mayHaveChanged.Load() && (code == exitFailure || code == exitUnavailable) {
+		fmt.Fprintln(stderr, "The change may have taken effect; repeat the command to finish it.")
+		return exitOutcomeUnknown
+	}
+	return code
 }
 
 func newRootCommand(app *app) *cobra.Command {

@@ -43,44 +43,49 @@ func newStatusCommand(app *app) *cobra.Command {
 		Long:  "Show whether the cluster serves, and how many more failures it tolerates.\nOne running node is enough to answer.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			admin, err := app.connectAdmin()
+			connection, err := app.connect()
 			if err != nil {
 				return err
 			}
-			cluster, err := app.getClusterStatus(command.Context(), admin)
+			cluster, err := app.getClusterStatus(command.Context(), pb.NewAdminClient(connection))
 			if err != nil {
 				return err
 			}
+			ctx, cancel := app.newRequestContext(command.Context())
+			defer cancel()
+			cluster = connection.findWidestView(ctx, cluster)
 			if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
 				return err
 			}
 			if isCheck && !cluster.IsAvailable {
 				return newExitError(exitUnavailable, "%d of %s are unavailable", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
+			} else if isCheck && !cluster.Directory.IsAvailable {
+				return newExitError(exitUnavailable, "the directory is unavailable")
 			}
 			return nil
 		},
 	}
-	command.Flags().BoolVar(&isCheck, "check", false, "exit with code 3 if a shard is unavailable")
+	command.Flags().BoolVar(&isCheck, "check", false, "exit with code 3 if a shard or the directory is unavailable")
 	return command
 }
 
 func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) {
 	switch {
+	case cluster.IsAvailable && !cluster.Directory.IsAvailable:
+		fmt.Fprint(writer, "DEGRADED: the directory cannot serve, so no repair, named purge, hold or export starts.\n\n")
 	case cluster.IsAvailable && cluster.PutRefusingShardCount == 0:
 		fmt.Fprintf(writer, "AVAILABLE: every shard serves reads and writes. Tolerates %s.\n\n",
 			formatCount(cluster.ToleratedFailureCount, "more node failure"))
 	case cluster.IsAvailable:
 		fmt.Fprintf(writer, "DEGRADED: %d of %s refuse puts.\n\n", cluster.PutRefusingShardCount, formatCount(cluster.ShardCount, "shard"))
 	default:
-		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
+		fmt.Fprintf(writer, "UNAVAILABLE: %d of %s cannot serve.\n", cluster.UnavailableShardCount, formatCount(cluster.ShardCount, "shard"))
+		if cluster.UnavailableShardCount < cluster.ShardCount {
+			fmt.Fprintln(writer, "On the other shards, only keys of an unfinished write or purge that also covers one of these wait.")
+		}
+		fmt.Fprintln(writer)
 	}
 	problemNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool { return node.DescribeState() == "up" })
-	var answerCount int
-	for _, node := range cluster.Nodes {
-		if node.Error == "" {
-			answerCount++
-		}
-	}
 	directoryState := "available"
 	if !cluster.Directory.IsAvailable {
 		directoryState = "unavailable, so no node joins and no shard splits or moves"
@@ -89,7 +94,7 @@ func (app *app) printClusterStatus(writer io.Writer, cluster *pb.ClusterStatus) 
 		directoryState += " (" + cluster.Directory.Explanation + ")"
 	}
 	printRow(writer, "Cluster:", fmt.Sprintf("%d, as seen from node %d", cluster.ClusterId, cluster.NodeId))
-	printRow(writer, "Nodes:", fmt.Sprintf("%d of %d answer", answerCount, len(cluster.Nodes)))
+	printRow(writer, "Nodes:", fmt.Sprintf("%d of %d answer", countAnsweringNodes(cluster), len(cluster.Nodes)))
 	printRow(writer, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)",
 		cluster.ShardCount, cluster.UnavailableShardCount, cluster.UnderReplicatedShardCount))
 	printRow(writer, "Directory:", directoryState)

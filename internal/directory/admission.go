@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
@@ -23,6 +24,9 @@ type admissionState struct {
 	// hasCurrentCatalog is set once the cache file has every record from before the process started.
 	hasCurrentCatalog, isReading bool
 	isRemoved                    atomic.Bool
+	// isSaving is set while confirmCatalog writes the cache file, since saveStartTime.
+	isSaving      bool
+	saveStartTime time.Duration
 }
 
 // IsNodeRemoved reports whether this node knows that it was removed from the cluster. It may run on any goroutine.
@@ -68,7 +72,9 @@ func (directory *Directory) confirmCatalog(sequence uint64) {
 			admission.isReading = false
 			return
 		}
+		admission.isSaving, admission.saveStartTime = true, directory.options.Loop.GetMonotonicTime()
 		directory.cacheFile.save(func(err error) {
+			admission.isSaving = false
 			admission.isReading, admission.hasCurrentCatalog = false, admission.hasCurrentCatalog || err == nil
 		})
 	})

@@ -161,7 +161,10 @@ func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *direc
 	respondWithError := func(failure *pb.Error) { respond(&directorypb.AgentResponse{Error: failure}) }
 	switch {
 	case request.GetSummary:
-		respond(&directorypb.AgentResponse{Summary: directory.makeSummary(directory.options.Store.ListReplicas())})
+		replicas := directory.options.Store.ListReplicas()
+		summary := directory.makeSummary(replicas)
+		summary.VerifiedReplicas = directory.listVerifiedReplicas(replicas)
+		respond(&directorypb.AgentResponse{Summary: summary})
 	case request.Order != nil:
 		directory.executeOrder(request.Order, respondWithError)
 	case request.Offer != nil:

@@ -64,7 +64,7 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 	directory.isDraining = true
 	object, tokens := directory.describeDrain(), directory.changes.localTokens
 	token := tokens[object]
-	directory.collectSummaries(listPeers(options.Store.ListReplicas(), options.NodeID), func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
+	directory.collectSummaries(listPeers(directory.listExpectedReplicas(), options.NodeID), func(summaries map[identity.NodeID]*directorypb.NodeSummary) {
 		switch failure := directory.checkQuorums(summaries); {
 		case failure != nil:
 			if tokens[object] == token { // Otherwise the later change decides.
@@ -84,14 +84,31 @@ func (directory *Directory) setDraining(isDraining bool) {
 	directory.applyClusterState()
 }
 
-// checkQuorums fails if the peers in summaries are not enough for some local shard.
+// listExpectedReplicas returns the running replicas, and the descriptors of the missing ones.
+func (directory *Directory) listExpectedReplicas() []store.ReplicaInfo {
+	replicas := directory.options.Store.ListReplicas()
+	for _, descriptor := range directory.ListMissingReplicas() {
+		var missing store.ReplicaInfo
+		missing.Descriptor = descriptor
+		replicas = append(replicas, missing)
+	}
+	return replicas
+}
+
+// checkQuorums fails if the peers in summaries are not enough for some shard of this node.
 func (directory *Directory) checkQuorums(summaries map[identity.NodeID]*directorypb.NodeSummary) *pb.Error {
-	for _, replica := range directory.options.Store.ListReplicas() {
+	type replicaKey struct{ shardID, replicaID uint64 }
+	isVerified := map[replicaKey]bool{}
+	for _, summary := range summaries {
+		for _, replica := range summary.GetVerifiedReplicas() {
+			isVerified[replicaKey{replica.ShardId, replica.ReplicaId}] = true
+		}
+	}
+	for _, replica := range directory.listExpectedReplicas() {
 		descriptor := replica.Descriptor
 		var missingNodes []identity.NodeID
 		hasQuorum := descriptor.HasQuorum(func(id identity.ReplicaID) bool {
-			summary := summaries[id.GetNode()]
-			isHealthy := summary != nil && !summary.IsDraining && !slices.Contains(summary.UnverifiedShardIds, descriptor.Id)
+			isHealthy := isVerified[replicaKey{descriptor.Id, uint64(id)}] && !summaries[id.GetNode()].GetIsDraining()
 			if !isHealthy && id.GetNode() != directory.options.NodeID {
 				missingNodes = append(missingNodes, id.GetNode())
 			}

@@ -1,7 +1,6 @@
 package directory_test
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -122,17 +121,13 @@ func TestDecommissionIsRefusedIfTheOnlySpareNodeIsFull(t *testing.T) {
 func TestDecommissionIsRefusedIfTheReplicasExceedTheSpareNodesSpace(t *testing.T) {
 	const capacityBytes, reserveBytes, rowCount = 64 << 20, 16 << 20, 4
 	cluster := newTestCluster(t, 6, directory.Tuning{DisableBalancing: true})
-	value := make([]byte, 1<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	for index := range rowCount {
-		cluster.serve(cluster.getLiveNode(), newPut(makeKey(index), value))
-	}
+	cluster.writeLargeRows(rowCount)
 	spare := cluster.nodes[5]
 	spare.fillDisk(t, capacityBytes, reserveBytes+1<<20)
 	cluster.world.RunFor(15 * time.Second)
 	require.False(t, spare.Store.GetStats().IsDiskFull)
 	failure := cluster.setNodeState(2, pb.NodeState_NODE_STATE_DECOMMISSIONING)
-	assert.Equal(knownbug.ExpectFailure(t, "decommission-ignores-full"), pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, failure.GetCode())
+	assert.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, failure.GetCode())
 }
 
 func TestTwoOfThreeNodesServeAfterTheyRestart(t *testing.T) {

@@ -108,7 +108,7 @@ func (mover *mover) makeTopology() *placement.Topology {
 		if record.State == pb.NodeState_NODE_STATE_DESTROYED {
 			nodes[index].IsDestroyed, nodes[index].Successor = true, activeIDsByAddress[record.Address]
 		}
-		if mover.nodes[id].addressCheck.failure != "" { // Like a full node, it keeps its replicas and receives none.
+		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true
 		}
 	}
@@ -261,7 +261,7 @@ func (mover *mover) moveReplica(request *pb.MoveReplicaRequest) *pb.Error {
 	case mover.nodes[to] != nil && mover.nodes[to].addressCheck.failure != "":
 		return newInvalidError("%s", mover.nodes[to].addressCheck.failure)
 	case !mover.topology.GetNode(to).CanReceive():
-		return newInvalidError("node %d cannot receive a replica: it is unknown, full or being removed", to)
+		return newInvalidError("node %d cannot receive a replica: it is unknown, full, stalled or being removed", to)
 	case mover.moves[shardID] == nil && !placement.IsChanging(descriptor) && !mover.topology.HasSpace(voters, target, mover.usages[shardID].GetBytes()):
 		return newInvalidError("node %d has too little space above its reserve for shard %d", to, shardID)
 	case mover.topology.ExceedsZoneLimit(target) && !mover.topology.ExceedsZoneLimit(voters):

@@ -49,7 +49,7 @@ func (directory *Directory) CheckReadiness() error {
 	case reporter.isAddressUnchecked:
 		return errors.New("the directory is checking the node's --advertise address")
 	}
-	return nil
+	return directory.checkMissingReplicas()
 }
 
 // observeAddressCheck takes the service's result. A node with replicas does not wait for one.

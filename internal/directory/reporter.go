@@ -40,6 +40,8 @@ type reporter struct {
 	// addressFailure is why the service cannot connect to this node, or empty.
 	addressFailure     string
 	isAddressUnchecked bool
+	// snapshotWriteTimes holds when each write in progress was first seen.
+	snapshotWriteTimes map[store.SnapshotWrite]time.Duration
 	// waiters are called after the next complete exchange.
 	waiters []func(*pb.Error)
 }
@@ -147,6 +149,7 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
+	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.RecordEpoch, report.RecordSequence = reporter.getRecordPosition()
 	for _, peer := range listPeers(replicas, options.NodeID) {
 		report.PeerIds = append(report.PeerIds, uint32(peer))
@@ -194,17 +197,11 @@ func (directory *Directory) makeSummary(replicas []store.ReplicaInfo) *directory
 		CanLead:        options.Liveness.CanLead(options.NodeID), IsDraining: directory.isDraining,
 		IsDegraded: options.Liveness.IsDegraded(options.NodeID), BootId: uint64(options.Transport.GetBootID(options.NodeID)),
 	}
-	for _, shardID := range corruptIDs {
-		summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, uint64(shardID))
-	}
 	for _, replica := range replicas {
 		summary.Bytes += uint64(replica.Bytes)
 		if replica.IsLeader {
 			summary.LeaderCount++
 			summary.RequestRate += directory.meter.getRequestRate(replica.Descriptor.GetShardID())
-		}
-		if !replica.IsVerified {
-			summary.UnverifiedShardIds = append(summary.UnverifiedShardIds, replica.Descriptor.GetId())
 		}
 	}
 	return summary

@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -70,55 +68,18 @@ func (service *service) setNodeState(transaction *transaction, request *pb.SetNo
 // checkDecommission fails unless the other nodes can take the replicas of id.
 func (service *service) checkDecommission(transaction *transaction, id identity.NodeID) *pb.Error {
 	var remainingCount int
-	var movingBytes, availableBytes uint64
 	for _, node := range transaction.listNodes() {
-		summary := service.getSummary(identity.NodeID(node.Id))
-		if identity.NodeID(node.Id) == id || !IsActive(node) {
-			movingBytes += summary.GetBytes()
-		} else if summary != nil {
+		if identity.NodeID(node.Id) != id && IsActive(node) && service.getSummary(identity.NodeID(node.Id)) != nil {
 			remainingCount++
-			availableBytes += summary.DiskAvailableBytes
 		}
 	}
-	// A shard never loses a voter, so a cluster of fewer than five nodes keeps its size.
+	// A decommission replaces each voter, so a cluster of fewer than five nodes keeps its size.
 	requiredCount := len(placement.GetVoters(service.directory.options.Store.GetRoute(identity.DirectoryShardID).GetShard()))
 	if remainingCount < requiredCount {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
 			"without node %d, %d active nodes are reachable, and each shard needs %d: add a node first", id, remainingCount, requiredCount)
 	}
-	if failure := service.checkSpareNodes(transaction, id); failure != nil {
-		return failure
-	}
-	if movingBytes > availableBytes {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-			"the nodes to remove hold %d bytes, and the others have %d bytes free", movingBytes, availableBytes)
-	}
-	return nil
-}
-
-// checkSpareNodes fails if the only nodes that could replace a replica of id have full disks.
-func (service *service) checkSpareNodes(transaction *transaction, id identity.NodeID) *pb.Error {
-	nodes := transaction.listNodes()
-	for _, shardID := range service.catalog.shardIDs {
-		voters := placement.GetVoters(service.catalog.getShard(shardID))
-		if !voters.Contains(id) {
-			continue
-		}
-		var fullIDs []uint32
-		hasSpare := slices.ContainsFunc(nodes, func(node *directorypb.NodeRecord) bool {
-			summary := service.getSummary(identity.NodeID(node.Id))
-			isCandidate := IsActive(node) && !voters.Contains(identity.NodeID(node.Id))
-			if isCandidate && summary.GetIsDiskFull() {
-				fullIDs = append(fullIDs, node.Id)
-			}
-			return isCandidate && summary != nil && !summary.IsDiskFull
-		})
-		if !hasSpare && len(fullIDs) > 0 {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-				"no reachable node has space for shard %d: the disks of nodes %v are full; free space or add a node first", shardID, fullIDs)
-		}
-	}
-	return nil
+	return service.checkSpareNodes(transaction, id)
 }
 
 // finishDecommissions marks the nodes that have no replica left, and those whose files hold no row.

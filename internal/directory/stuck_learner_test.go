@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/placement"
 )
 
@@ -66,4 +67,17 @@ func TestRepairLeavesALearnerWhoseDiskCannotHoldTheShard(t *testing.T) {
 	cluster, dead, learner := startSlowRepair(t)
 	learner.fillDisk(t, 64<<20, reserveBytes+1<<20)
 	cluster.requireRepairWithout(dead, learner)
+}
+
+func TestRepairLeavesALearnerWhoseDiskStalls(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before its snapshot": 0, "during its snapshot": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			cluster, dead, learner := startSlowRepair(t)
+			cluster.world.RunFor(delay)
+			for _, class := range []env.TaskClass{env.TaskLog, env.TaskFlush, env.TaskBackground} {
+				learner.process.SetStalled(class, true)
+			}
+			cluster.requireRepairWithout(dead, learner)
+		})
+	}
 }

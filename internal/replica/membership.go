@@ -178,7 +178,7 @@ func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, repl
 	case descriptor.Generation != generation:
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "has generation %d, expected %d", descriptor.Generation,
 			generation)
-	case findRole(descriptor, roleIncoming) != nil:
+	case findRole(descriptor, roleIncoming) != nil || findRole(descriptor, roleOutgoing) != nil:
 		failure = replica.newRoutingError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "is finishing another move")
 	case descriptor.FindReplica(node) != nil:
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "shard %d already has a replica on node %d", replica.shardID, node)
@@ -269,10 +269,7 @@ func (leadership *leadership) enterJointConfiguration(learner *pb.ReplicaDescrip
 		}
 		joint.Replicas = append(joint.Replicas, &pb.ReplicaDescriptor{Id: peer.Id, Role: role})
 	}
-	isUsable := func(id identity.ReplicaID) bool {
-		return id == replica.id || (replica.isLive(id) && leadership.findFollower(id).isVerified)
-	}
-	if joint.HasQuorum(isUsable) {
+	if leadership.hasUsableQuorum(joint) {
 		leadership.proposer.proposeReplicas(joint.Replicas, done)
 	}
 }

@@ -139,12 +139,12 @@ func (server *Server) getClusterStatus(ctx context.Context, request *pb.GetClust
 	var wasUnavailable map[uint64]bool
 	for sampleCount := 1; ; sampleCount++ {
 		cluster, err := server.sampleCluster(ctx, request)
-		if err != nil || cluster.IsAvailable || sampleCount == maxSampleCount {
+		if err != nil || cluster.IsAvailable && cluster.Directory.IsAvailable || sampleCount == maxSampleCount {
 			return cluster, err
 		}
 		isUnavailable := map[uint64]bool{}
-		for _, shard := range cluster.Shards {
-			id := shard.Route.Shard.Id
+		for _, shard := range append([]*pb.ShardStatus{cluster.Directory}, cluster.Shards...) {
+			id := shard.Route.GetShard().GetId()
 			if isUnavailable[id] = !shard.IsAvailable; isUnavailable[id] && wasUnavailable[id] {
 				return cluster, nil
 			}
@@ -213,6 +213,11 @@ func (server *Server) describeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.isStopping.Load() && server.node.Directory.CheckReadiness() == nil}
 	status.LeadRestriction = strings.Join(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID).ListNames(), ", ")
 	status.GivenUpWrites = server.node.Store.ListGivenUpWrites()
+	for _, descriptor := range server.node.Directory.ListMissingReplicas() {
+		if server.node.Store.HasLostShard(descriptor.GetShardID()) {
+			status.LostShardIds = append(status.LostShardIds, descriptor.Id)
+		}
+	}
 	for _, info := range server.node.Store.ListReplicas() {
 		replica := info.MakeReport()
 		replica.StoredBytes, replica.RequestCount = uint64(info.Bytes), info.RequestCount

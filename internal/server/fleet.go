@@ -47,6 +47,7 @@ func (service *fleetService) ListNodes(ctx context.Context, _ *pb.ListNodesReque
 					IsErased: record.IsErased, ReplicaCount: uint32(replicaCounts[identity.NodeID(record.Id)]),
 					IsReachable: summary != nil, IsDraining: summary.GetIsDraining(), LeaderCount: summary.GetLeaderCount(),
 					StoredBytes: summary.GetBytes(), RequestRate: summary.GetRequestRate(), DiskAvailableBytes: summary.GetDiskAvailableBytes(),
+					DiskSpareBytes: summary.GetDiskSpareBytes(),
 				})
 			}
 			done(response, nil)

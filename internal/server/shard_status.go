@@ -34,7 +34,11 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 		addRoute(route)
 	}
 	reports := map[identity.ShardID]shardReports{}
+	lossNodeIDs := map[uint64][]uint32{}
 	for _, node := range nodes {
+		for _, shardID := range node.LostShardIds {
+			lossNodeIDs[shardID] = append(lossNodeIDs[shardID], node.NodeId)
+		}
 		for _, replica := range node.Replicas {
 			addRoute(replica.Route)
 			shardID := replica.Route.Shard.GetShardID()
@@ -47,9 +51,10 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 
 	expectedVoterCount := min(targetVoterCount, len(nodes))
 	summarize := func(route *pb.Route) *pb.ShardStatus {
-		return summarizeShard(route, reports[route.GetShard().GetShardID()], expectedVoterCount)
+		return summarizeShard(route, reports[route.GetShard().GetShardID()], lossNodeIDs[route.GetShard().GetId()], expectedVoterCount)
 	}
-	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil)), ToleratedFailureCount: math.MaxUint32}
+	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil))}
+	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
 	for _, segment := range routes.GetSegments(keyspan.Span{}) {
 		route := segment.Route
 		if route == nil {
@@ -99,7 +104,8 @@ func listDiscardedShards(descriptor *pb.ShardDescriptor, reports shardReports, r
 	return ids
 }
 
-func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount int) *pb.ShardStatus {
+// summarizeShard describes one shard. lossNodeIDs are the nodes that answer, but have lost their replica of it.
+func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32, expectedVoterCount int) *pb.ShardStatus {
 	descriptor := route.GetShard()
 	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
 	var voterCount int
@@ -112,6 +118,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 		nodeID, report := replica.GetNode(), reports[replica.GetNode()]
 		if report == nil {
 			shard.MissingNodeIds = append(shard.MissingNodeIds, uint32(nodeID))
+			if slices.Contains(lossNodeIDs, uint32(nodeID)) {
+				shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
+			}
 			continue
 		}
 		if !report.IsVerified {
@@ -134,6 +143,9 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 
 	isPresent := func(id identity.ReplicaID) bool { return reports[id.GetNode()] != nil }
 	isVerified := func(id identity.ReplicaID) bool { return reports[id.GetNode()].GetIsVerified() }
+	isAnswering := func(id identity.ReplicaID) bool {
+		return isPresent(id) || slices.Contains(lossNodeIDs, uint32(id.GetNode()))
+	}
 	hasQuorum := descriptor.HasQuorum(isPresent)
 	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
 	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !reports[id.GetNode()].GetHasLostData() })
@@ -150,6 +162,8 @@ func summarizeShard(route *pb.Route, reports shardReports, expectedVoterCount in
 	switch {
 	case voterCount == 0:
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
+	case !hasQuorum && descriptor.HasQuorum(isAnswering):
+		reasons = append(reasons, "no quorum until the voters that have lost their replica get a copy, which needs the directory")
 	case !hasQuorum:
 		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
 	case shard.NeedsRecovery && hasLostQuorum:

@@ -67,7 +67,8 @@ func TestShardAvailability(t *testing.T) {
 		{"VVV", "LFF--", true, false, 1, "has 3 of 5 voters"},
 		{"V", "L", true, false, 0, ""},
 	} {
-		cluster := summarizeCluster(newNodes(newDescriptor(2, "", "", test.roles), test.states), nil, true)
+		nodes := newNodes(newDescriptor(2, "", "", test.roles), test.states)
+		cluster := summarizeCluster(addDirectory(nodes, test.roles, test.states), nil, true)
 		require.Len(t, cluster.Shards, 1)
 		shard := cluster.Shards[0]
 		require.Equal(t, []any{test.isAvailable, test.needsRecovery, test.toleratedCount, test.explanation == ""},

@@ -36,3 +36,26 @@ func (store *Store) GetDiskSpareBytes() uint64 {
 	usage := store.maintenance.diskUsage
 	return usage.AvailableBytes - min(usage.AvailableBytes, store.options.Budgets.getDiskReserve(usage))
 }
+
+// LacksReplica reports whether the shard has no running replica, although the replica id is not known to be removed.
+func (store *Store) LacksReplica(shardID identity.ShardID, id identity.ReplicaID) bool {
+	local := store.shardsByID[shardID]
+	isRunning := local != nil && local.replica != nil && local.replicaID.GetSequence() >= id.GetSequence()
+	return !isRunning && !store.isRemoved(shardID, id)
+}
+
+// HasLostShard reports whether the node has recorded a loss of data that may include the shard.
+func (store *Store) HasLostShard(id identity.ShardID) bool { return store.loss.isAffected(id) }
+
+// SnapshotWrite identifies the write of one chunk of an incoming snapshot.
+type SnapshotWrite struct{ transferID, sequence uint64 }
+
+// ListSnapshotWrites returns the writes in progress, in no order.
+func (store *Store) ListSnapshotWrites() (writes []SnapshotWrite) {
+	for _, snapshot := range store.incoming {
+		if snapshot.timeout == nil {
+			writes = append(writes, SnapshotWrite{snapshot.transferID, snapshot.nextSequence})
+		}
+	}
+	return writes
+}

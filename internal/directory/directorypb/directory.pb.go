@@ -1157,8 +1157,6 @@ type NodeSummary struct {
 	IsDiskFull bool `protobuf:"varint,20,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	CanLead    bool `protobuf:"varint,8,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	IsDraining bool `protobuf:"varint,9,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	// The replicas that neither vote nor answer until they have caught up.
-	UnverifiedShardIds []uint64 `protobuf:"varint,10,rep,packed,name=unverified_shard_ids,json=unverifiedShardIds,proto3" json:"unverified_shard_ids,omitempty"`
 	// The node is much slower than its peers.
 	IsDegraded bool   `protobuf:"varint,11,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
 	BootId     uint64 `protobuf:"fixed64,12,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
@@ -1166,8 +1164,10 @@ type NodeSummary struct {
 	DiskSpareBytes uint64 `protobuf:"varint,21,opt,name=disk_spare_bytes,json=diskSpareBytes,proto3" json:"disk_spare_bytes,omitempty"`
 	// The replicas that can vote. Set only in the answer to get_summary.
 	VerifiedReplicas []*VerifiedReplica `protobuf:"bytes,22,rep,name=verified_replicas,json=verifiedReplicas,proto3" json:"verified_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A write for a new replica hangs, so the node must receive none.
+	HasStalledCopy bool `protobuf:"varint,23,opt,name=has_stalled_copy,json=hasStalledCopy,proto3" json:"has_stalled_copy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeSummary) Reset() {
@@ -1270,13 +1270,6 @@ func (x *NodeSummary) GetIsDraining() bool {
 	return false
 }
 
-func (x *NodeSummary) GetUnverifiedShardIds() []uint64 {
-	if x != nil {
-		return x.UnverifiedShardIds
-	}
-	return nil
-}
-
 func (x *NodeSummary) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
@@ -1303,6 +1296,13 @@ func (x *NodeSummary) GetVerifiedReplicas() []*VerifiedReplica {
 		return x.VerifiedReplicas
 	}
 	return nil
+}
+
+func (x *NodeSummary) GetHasStalledCopy() bool {
+	if x != nil {
+		return x.HasStalledCopy
+	}
+	return false
 }
 
 type VerifiedReplica struct {
@@ -2872,7 +2872,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12/\n" +
-	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xcc\x04\n" +
+	"\x04seed\x18\x03 \x01(\v2\x1b.tidemark.directory.v1.SeedR\x04seed\"\xca\x04\n" +
 	"\vNodeSummary\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
@@ -2885,14 +2885,14 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"isDiskFull\x12\x19\n" +
 	"\bcan_lead\x18\b \x01(\bR\acanLead\x12\x1f\n" +
 	"\vis_draining\x18\t \x01(\bR\n" +
-	"isDraining\x120\n" +
-	"\x14unverified_shard_ids\x18\n" +
-	" \x03(\x04R\x12unverifiedShardIds\x12\x1f\n" +
+	"isDraining\x12\x1f\n" +
 	"\vis_degraded\x18\v \x01(\bR\n" +
 	"isDegraded\x12\x17\n" +
 	"\aboot_id\x18\f \x01(\x06R\x06bootId\x12(\n" +
 	"\x10disk_spare_bytes\x18\x15 \x01(\x04R\x0ediskSpareBytes\x12S\n" +
-	"\x11verified_replicas\x18\x16 \x03(\v2&.tidemark.directory.v1.VerifiedReplicaR\x10verifiedReplicas\"K\n" +
+	"\x11verified_replicas\x18\x16 \x03(\v2&.tidemark.directory.v1.VerifiedReplicaR\x10verifiedReplicas\x12(\n" +
+	"\x10has_stalled_copy\x18\x17 \x01(\bR\x0ehasStalledCopyJ\x04\b\n" +
+	"\x10\v\"K\n" +
 	"\x0fVerifiedReplica\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +

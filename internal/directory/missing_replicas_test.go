@@ -1,0 +1,42 @@
+package directory_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/directory"
+)
+
+func TestNodeThatLacksAReplicaIsNotReadyAndNoDrainCountsIt(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+	for _, target := range cluster.nodes {
+		target.config.Budgets.SnapshotBytesPerSecond = 256 << 10
+	}
+	cluster.restartNodes(cluster.nodes...)
+	cluster.waitUntilSettled()
+	cluster.writeLargeRows(6)
+	drained, emptied := cluster.nodes[2], cluster.nodes[3]
+	cluster.killNodes(emptied)
+	require.NoError(t, emptied.disk.Remove("data/tables/MANIFEST"))
+	cluster.restartNodes(emptied)
+	cluster.waitUntil("the directory's replica is verified", time.Minute, func() bool {
+		replicas := emptied.Store.ListReplicas()
+		return len(replicas) == 1 && replicas[0].IsVerified && replicas[0].Descriptor.Id == 1
+	})
+	cluster.killNodes(cluster.nodes[4])
+	drain := func() *pb.Error {
+		return cluster.run(drained, func(via *directory.Directory, done func(*pb.Error)) { via.Drain(false, done) })
+	}
+	assert.ErrorContains(t, emptied.Directory.CheckReadiness(), "such as shard 2")
+	assert.Contains(t, drain().GetMessage(), "shard 2 has no quorum")
+	require.Len(t, emptied.Store.ListReplicas(), 1)
+	require.True(t, emptied.Store.HasLostShard(2))
+
+	cluster.waitUntilSettled()
+	require.NoError(t, emptied.Directory.CheckReadiness())
+	require.Nil(t, drain())
+}
