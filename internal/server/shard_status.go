@@ -143,12 +143,9 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 
 	isPresent := func(id identity.ReplicaID) bool { return reports[id.GetNode()] != nil }
 	isVerified := func(id identity.ReplicaID) bool { return reports[id.GetNode()].GetIsVerified() }
-	isAnswering := func(id identity.ReplicaID) bool {
-		return isPresent(id) || slices.Contains(lossNodeIDs, uint32(id.GetNode()))
-	}
 	hasQuorum := descriptor.HasQuorum(isPresent)
 	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
-	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !reports[id.GetNode()].GetHasLostData() })
+	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !slices.Contains(shard.DataLossNodeIds, uint32(id.GetNode())) })
 	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
 	if shard.NeedsRecovery {
 		shard.RecoveryPermit = rejoin.MakePermit(descriptor.GetShardID(), reports)
@@ -162,8 +159,8 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	switch {
 	case voterCount == 0:
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
-	case !hasQuorum && descriptor.HasQuorum(isAnswering):
-		reasons = append(reasons, "no quorum until the voters that have lost their replica get a copy, which needs the directory")
+	case !hasQuorum && hasLostQuorum:
+		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone; they first need a copy, and that needs the directory")
 	case !hasQuorum:
 		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
 	case shard.NeedsRecovery && hasLostQuorum:
