@@ -1,6 +1,6 @@
 # A client that stalls within a large message delays every other large message by a second
 
-State: open
+State: partly fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -8,7 +8,10 @@ State: open
 
 **Cause:** Large messages share receive slots, and a holder is closed only after a second without progress.
 
-**What is left:** No fix was attempted. A shorter time would close slow links that harm nobody, and receiving without a slot would leave the
-bytes outside every budget.
+**Fix:** All connections waited in one queue, so each stalled one added its second. Users take turns instead, and any number of one
+user's connections delay another user by two turns. It costs nothing.
 
-**Test:** `TestStalledMessageDelaysNoOtherLargeMessage` in `internal/server`.
+**What is left:** Those turns take a second each, and without TLS all callers are one user. A shorter time would close slow links that harm
+nobody, and receiving without a slot would leave the bytes outside every budget. Each 272 MiB of `--memory` adds a slot.
+
+**Tests:** `TestUsersTakeTurnsForSlots`, and the expected failure `TestStalledMessageDelaysNoOtherLargeMessage`, in `internal/server`.

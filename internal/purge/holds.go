@@ -22,8 +22,6 @@ const (
 	// MaxHoldDuration limits one renewal of an expiring hold.
 	MaxHoldDuration  = 7 * 24 * time.Hour
 	maxHoldNameBytes = 128
-	// maxExpiringPolicyBytes keeps the rest of the setting for the holds that do not expire.
-	maxExpiringPolicyBytes = directory.MaxSettingBytes * 3 / 4
 )
 
 // HoldOwner is the caller of CreateHold.
@@ -32,6 +30,8 @@ type HoldOwner struct {
 	// IsReader is set if the caller may read the span but lacks the hold permission. Its hold must expire
 	// too early to make a purge miss the erasure deadline.
 	IsReader bool
+	// HasQuota is set unless the caller is an administrator.
+	HasQuota bool
 }
 
 // ListHolds returns the node's immutable copy of the holds, by name.
@@ -104,12 +104,9 @@ func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 		record = &shardpb.HoldRecord{
 			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
 		}
-		if policy.Holds = append(policy.Holds, record); duration != 0 && policy.SizeVT() > maxExpiringPolicyBytes {
-			return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "%d holds have more than %d bytes; release some, or let them expire",
-				len(policy.Holds), maxExpiringPolicyBytes)
-		}
-		if maxBytes := computeMaxPolicyBytes(policy); maxBytes > directory.MaxSettingBytes {
-			return newInvalidError("%d holds need %d bytes, above the limit of %d; release some", len(policy.Holds), maxBytes, directory.MaxSettingBytes)
+		policy.Holds, record.RemainingNanoseconds = append(policy.Holds, record), int64(duration)
+		if failure := checkHoldQuota(policy, owner, duration != 0); failure != nil {
+			return failure
 		}
 	} else if owner.IsReader && record.Hold.Principal != owner.Principal {
 		return pb.NewError(denied, "the hold %q belongs to another user", request.Name)

@@ -54,8 +54,9 @@ func (service *purgeService) CreateHold(ctx context.Context, request *pb.CreateH
 			return nil, denial
 		}
 	}
+	isAdministrator := server.authorizeMethod(caller, pb.Purges_ChangeSettings_FullMethodName) == nil
 	hold, err := callDirectory(ctx, server, func(done func(*pb.Hold, *pb.Error)) {
-		server.node.Purges.CreateHold(request, purge.HoldOwner{Principal: caller.Name, IsReader: denial != nil}, done)
+		server.node.Purges.CreateHold(request, purge.HoldOwner{Principal: caller.Name, IsReader: denial != nil, HasQuota: !isAdministrator}, done)
 	})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.Unknown {
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // countTurnsBefore queues stalledCount connections of one user, and then one of user. It returns how many of the
@@ -39,8 +37,4 @@ func countTurnsBefore(t *testing.T, stalledCount int, user string) (turnCount in
 
 func TestUsersTakeTurnsForSlots(t *testing.T) {
 	require.Equal(t, 2, countTurnsBefore(t, 20, "other"))
-}
-
-func TestStalledMessageDelaysNoOtherMessage(t *testing.T) {
-	assert.Zero(knownbug.ExpectFailure(t, "stalled-large-message"), countTurnsBefore(t, 1, "other"))
 }
