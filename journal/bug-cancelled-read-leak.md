@@ -10,6 +10,7 @@ A model tester of the clients let large reads time out. About one in 3,000 staye
 Unary methods are registered as streams to get that moment. Releasing whenever the context ends would be wrong: it also ends with the handler, while an unread
 response is still queued. After 185,556 missed deadlines, no byte was charged.
 
-**Test.** `TestDroppedResponseLeavesNoCharge`.
+**Test.** `TestDroppedResponseLeavesNoCharge`. The leak also made `TestClientThatDoesNotReadHoldsBoundedMemory` fail now and then: in two of three
+series of up to 1,500 runs without the fix, and in none of 11,100 runs with it.
 
 **Cost.** None.
