@@ -31,7 +31,8 @@ both keep running supersede each other in turn, which is safe, but leaves that v
 A copy that includes the memory or the witness of its machine logs no Rejoin, and stays undetected.
 
 **Tests.** The three `TestResumedOriginalOfACopiedDisk` tests in `internal/store`, and the bounds `running-copy` of the exhaustive check,
-which loses a write without the rule. The rule also covers the sequence that "the witness excludes earlier splits" guarded against, so
+which loses a write without the rule. Its large forms pass with 1.2 million states for three voters and 2.3 million for five; one that also had a write
+and a recovery election had not finished after 15 minutes. The rule also covers the sequence that "the witness excludes earlier splits" guarded against, so
 that case now removes both rules.
 
 **Cost.** New fields in the log and the peer protocol: about 19 bytes in heartbeats and vote requests, and 25 for each logged Rejoin in a

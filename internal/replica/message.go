@@ -52,7 +52,7 @@ const (
 	KindNodeConfirm
 	// KindNodeConfirmReply is the KindConfirmReply to every KindNodeConfirm.
 	KindNodeConfirmReply
-	// KindEpoch answers a message of an earlier epoch.
+	// KindEpoch answers a message of an earlier epoch than that of Generation, the sender's.
 	KindEpoch
 	// KindHistoryQuery asks for the recovery that ended the epoch of Generation.
 	KindHistoryQuery
