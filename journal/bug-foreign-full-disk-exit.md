@@ -11,9 +11,11 @@ in a compaction as a second cause of exits. That one is refuted: the node keeps 
 
 **Fix:** The log repeats a write that found the disk full every 100 ms. Meanwhile it acknowledges nothing, and the node hands over its
 leaderships as for a stalled disk. A failed sync still stops the node, even with ENOSPC, because the kernel may have dropped the pages. A
-node still needs a little free space to start, and to record a removed or corrupt replica.
+node still needs a little free space to start.
+The removal of a replica, which writes to the manifest, waits for space too.
 
-**Test:** `TestLogWaitsForDiskSpace`, `TestNodeOutlastsADiskThatAnotherProgramHasFilled` and `TestReadErrorInACompactionStopsNoNode` in
+**Test:** `TestLogWaitsForDiskSpace`, `TestRemovalWaitsForDiskSpace`,
+`TestNodeOutlastsADiskThatAnotherProgramHasFilled` and `TestReadErrorInACompactionStopsNoNode` in
 `internal/store`.
 
 **Cost:** The node stays live, so its shards refuse puts until it has space or is stopped.

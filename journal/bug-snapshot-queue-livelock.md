@@ -13,6 +13,6 @@ chunk ended its transfer.
 again. A transfer whose replies take a second or more keeps one message in flight instead of four, so eight transfers need about 200 KiB/s.
 A node with less than about 512 MiB sends fewer snapshots at once, down to two, because each holds copies of its largest row.
 
-**Test:** `TestSnapshotsOfLargeValuesAreSentOnce` in `internal/store`.
+**Test:** `TestSnapshotsOfLargeValuesAreSentOnce` and `TestNodeWithLittleMemorySendsTwoSnapshotsAtOnce` in `internal/store`.
 
 **Cost:** A new field in the peer protocol, one more round trip for each snapshot, and one more copy of large chunks; not measured.

@@ -268,7 +268,6 @@ func runFullDisk(harness *Harness) {
 
 	leader := harness.FindHottestLeader()
 	harness.PrintProgress("taking all free space from node %d, as another program might", leader.ID)
-	harness.ExpectExit(leader) // It stops if its log must grow.
 	harness.GetFaults(leader).CapacityBytes.Store(1)
 	exhausted := harness.MeasureLoad(selectSize(harness, 5*time.Second, time.Second))
 	harness.ExpectAtMost("exhausted_failed_read_count", float64(exhausted.GetLatency("read").ErrorCount), 0)

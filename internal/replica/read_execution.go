@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -71,6 +72,9 @@ func (read *read) isSmall() bool {
 	return len(read.request.MultiGet.GetKeys()) <= maxSmallMultiGetKeyCount
 }
 
+// ErrFailedRead marks the storage error of a read, which has left the replica's state intact.
+var ErrFailedRead = errors.New("serve a read")
+
 // tryRespond answers and recycles read, and returns true, unless mode does not permit that. It may run off the loop.
 func (read *read) tryRespond(mode lsm.ReadMode) bool {
 	response, err := read.execute(mode)
@@ -78,7 +82,7 @@ func (read *read) tryRespond(mode lsm.ReadMode) bool {
 	case errors.Is(err, lsm.ErrWouldBlock):
 		return false
 	case err != nil:
-		replica.host.Loop.Post(func() { replica.host.Listener.OnStorageError(replica, err) })
+		replica.host.Loop.Post(func() { replica.host.Listener.OnStorageError(replica, fmt.Errorf("%w: %w", ErrFailedRead, err)) })
 		response = &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shard %d on node %d failed to read: %v",
 			replica.shardID, replica.host.Node, err)}
 	case response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_WRONG_SHARD:

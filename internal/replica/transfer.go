@@ -74,6 +74,13 @@ func (leadership *leadership) isBetterSuccessor(left, right *follower) bool {
 	return leadership.replica.isPreferred(left.ID, right.ID)
 }
 
+// RequestTransfer is requestTransfer on a leader, and does nothing on a follower.
+func (replica *Replica) RequestTransfer() {
+	if replica.leadership != nil {
+		replica.leadership.requestTransfer()
+	}
+}
+
 // requestTransfer hands the leadership to any follower, unless an attempt was made recently.
 func (leadership *leadership) requestTransfer() {
 	replica := leadership.replica

@@ -212,3 +212,14 @@ func TestLeaderWhoseTablesStallHandsOver(t *testing.T) {
 	stalled.process.SetStalled(env.TaskFlush, false)
 	cluster.waitUntil("the node may lead", time.Minute, func() bool { return stalled.liveness.CanLead(stalled.id) })
 }
+
+func TestRemovalWaitsForDiskSpace(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	full := cluster.listFollowers()[0]
+	cluster.fillDisk(full, 0)
+	full.process.Post(func() { full.store.removeShard(full.store.shardsByID[testShardID]) })
+	cluster.world.RunFor(2 * time.Second) // A node's failure ends the test.
+	require.Zero(t, full.store.stats.RemovedReplicas)
+	require.NoError(t, full.fileSystem.Remove("/data/filler"))
+	cluster.waitUntil("the removal", 2*time.Second, func() bool { return full.store.stats.RemovedReplicas == 1 })
+}

@@ -110,3 +110,18 @@ func TestReadErrorInACompactionStopsNoNode(t *testing.T) {
 	require.Positive(t, failedReadCount)
 	require.NotContains(t, damaged.listTables(), tablePath)
 }
+
+func TestFollowerCatchesUpOnADiskThatHoldsItsShardOnce(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.fillShard()
+	behind := cluster.listFollowers()[0]
+	behind.kill()
+	cluster.fillShard()
+	cluster.world.RunFor(time.Minute) // Only the newer version of each row remains.
+	cluster.fillDisk(behind, 3<<20)
+	cluster.startNode(behind)
+	cluster.world.RunFor(3 * time.Second)
+	assert.Positive(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), behind.store.stats.InstalledSnapshots)
+	require.NoError(t, behind.fileSystem.Remove("/data/filler"))
+	cluster.waitUntil("the follower catches up", time.Minute, behind.isVerified)
+}

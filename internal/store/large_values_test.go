@@ -117,3 +117,26 @@ func TestPreparesAreRefusedAboveTheProposalBudget(t *testing.T) {
 	cluster.world.RunFor(time.Second)
 	require.Equal(t, []pb.ErrorCode{0, 0, pb.ErrorCode_ERROR_CODE_OVERLOADED}, codes)
 }
+
+func TestNodeWithLittleMemorySendsTwoSnapshotsAtOnce(t *testing.T) {
+	const shardCount = 4
+	cluster := startTestClusterWithMemory(t, 6, 64<<20)
+	leader, maxRunningCount := cluster.waitForLeader(), 0
+	for index := shardCount - 1; index > 0; index-- {
+		cluster.splitShard(fmt.Sprint(index), testShardID+identity.ShardID(index))
+		cluster.world.RunFor(time.Second)
+	}
+	cluster.nodes[5].process.SetStalled(env.TaskFlush, true)
+	for _, info := range leader.store.ListReplicas() {
+		cluster.runOperation(leader, func(done func(*pb.Error)) {
+			leader.store.AddReplica(info.Descriptor.GetShardID(), info.Descriptor.Generation, 6, 0, done)
+		})
+	}
+	cluster.world.RunFor(time.Second)
+	cluster.nodes[5].process.SetStalled(env.TaskFlush, false)
+	cluster.waitUntil("every snapshot on node 6", 10*time.Second, func() bool {
+		maxRunningCount = max(maxRunningCount, leader.store.outgoing.runningCount)
+		return cluster.nodes[5].store.stats.InstalledSnapshots >= shardCount
+	})
+	require.Equal(t, 2, maxRunningCount)
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -93,18 +94,24 @@ func (store *Store) removeShard(local *localShard) {
 	}
 	store.options.Logger.Debug("removing replica", "shard", local.id)
 	removed := local.replica
-	store.stopReplica(local, func() {
-		store.runTask(env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
-			if err != nil {
-				store.fail(fmt.Errorf("remove shard %d: %w", local.id, err))
-				return
-			}
+	store.stopReplica(local, func() { store.eraseShard(local, removed) })
+}
+
+// eraseShard finishes removeShard. removed is the stopped replica, or nil.
+func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
+	store.runTask(env.TaskFlush, func() error { return store.engine.RemoveShard(local.id) }, func(err error) {
+		switch {
+		case errors.Is(err, syscall.ENOSPC):
+			store.options.Loop.Schedule(sweepInterval, func() { store.eraseShard(local, removed) })
+		case err != nil:
+			store.fail(fmt.Errorf("remove shard %d: %w", local.id, err))
+		default:
 			if removed != nil {
 				removed.GetLogGroup().Remove()
 			}
 			store.stats.RemovedReplicas++
 			store.releaseShard(local)
-		})
+		}
 	})
 }
 

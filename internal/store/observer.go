@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -113,7 +115,11 @@ func (store listener) OnRemoved(removed *replica.Replica) {
 }
 
 func (store listener) OnStorageError(failed *replica.Replica, err error) {
-	store.handleStorageError(failed, err)
+	if errors.Is(err, replica.ErrFailedRead) {
+		store.handleReadError(failed, err)
+	} else {
+		store.handleStorageError(failed, err)
+	}
 }
 
 func (store listener) HasLostData(local *replica.Replica) bool {

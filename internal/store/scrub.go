@@ -48,10 +48,16 @@ func (store *Store) ReportStorageError(machine *shard.Machine, err error) {
 	case local == nil || local.replica == nil || local.replica.GetMachine() != machine:
 	case !errors.Is(err, table.ErrUnreadable):
 		store.handleStorageError(local.replica, err)
-	default:
+	case state.suspectID != local.id:
 		store.options.Logger.Error("cannot read a table", "shard", local.id, "error", err)
 		state.suspectID = cmp.Or(state.suspectID, local.id)
 	}
+}
+
+// handleReadError is ReportStorageError for a read that a client or a follower waits for. Another leader can serve it meanwhile.
+func (store *Store) handleReadError(failed *replica.Replica, err error) {
+	store.ReportStorageError(failed.GetMachine(), err)
+	failed.RequestTransfer()
 }
 
 // listScrubbedShards returns the sorted shards that have tables, and a peer to rebuild them from.

@@ -166,7 +166,7 @@ func (store *Store) readSnapshotChunk(transfer *outgoingSnapshot) {
 			transfer.closeReader()
 		case err != nil:
 			store.finishSnapshot(transfer, err)
-			store.handleStorageError(transfer.leader, err)
+			store.handleReadError(transfer.leader, err)
 		default:
 			outgoing, now := &store.outgoing, store.options.Loop.GetMonotonicTime()
 			sendTime := max(outgoing.nextSendTime, now)
