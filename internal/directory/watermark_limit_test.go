@@ -19,16 +19,16 @@ func TestWatermarksRiseUnderNestedHoldsOfTheLargestPolicy(t *testing.T) {
 		return fmt.Appendf(nil, "%s/%04d%s", prefix, index, bytes.Repeat([]byte("x"), boundBytes-6))
 	}
 	builder := watermark.NewBuilder(hlc.MaxTimestamp)
-	addHolds := func(prefix string, count int) {
-		builder.AddSpan(keyspan.FromPrefix([]byte(prefix)), 2)
+	addHolds := func(prefix string, count int, timestamp hlc.Timestamp) {
+		builder.AddSpan(keyspan.FromPrefix([]byte(prefix)), timestamp+2)
 		for index := range count {
-			builder.AddSpan(keyspan.Span{Start: makeBound(prefix, 2*index), End: makeBound(prefix, 2*index+1)}, 1)
+			builder.AddSpan(keyspan.Span{Start: makeBound(prefix, 2*index), End: makeBound(prefix, 2*index+1)}, timestamp+1)
 		}
 	}
 	var marks watermark.Map
-	for index, prefix := range []string{"a", "b", "c", "d", "e"} { // Each adds a fifth of the policy.
-		addHolds(prefix, maxPolicyBytes/(2*boundBytes)/5)
-		result := watermark.ComputeMin(builder.BuildMap(), watermark.Map{Base: hlc.Timestamp(10 + index)})
+	for _, prefix := range []string{"a", "b", "c", "d", "e"} { // Each adds a fifth of the policy.
+		addHolds(prefix, maxPolicyBytes/(2*boundBytes)/5, marks.Base)
+		result := watermark.ComputeMin(builder.BuildMap(), watermark.Map{Base: marks.Base + 10})
 		marks = raiseWatermarks(marks, result)
 		require.Equal(t, result.Base, marks.Base)
 		require.False(t, marks.IsBelow(result))
