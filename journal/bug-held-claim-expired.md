@@ -10,8 +10,10 @@ State: fixed
 **Cause:** The claim, which has the fingerprint, is written before the commit. The watermark stayed between the two, so expiry removed only the claim.
 
 **Fix:** The publisher writes the claim again in the write of the receipt and its name. Receipts that an earlier release published keep their
-older claims. Sweeping claims one by one would cover those too, but reads every claim in each pass.
+older claims, so expiry also lowers its cutoff below the claims of the receipts within a request's lifetime above the watermark. That alone would
+depend on clocks, and a sweep of all claims would read each in every pass.
 
-**Test:** `TestHoldKeepsTheClaimOfAPurgeThatWasInProgress` in `internal/simulation`.
+**Test:** `TestHoldKeepsTheClaimOfAPurgeThatWasInProgress` and `TestHoldKeepsAClaimThatIsOlderThanItsReceipt` in `internal/simulation`.
 
-**Cost:** One multi-get for each round of named receipts, and one more row in its write; not measured.
+**Cost:** One multi-get for each round of named receipts, and one more row in its write.
+Each expiry reads 10 minutes of receipts and their claims. Not measured.

@@ -12,7 +12,8 @@ than its commit.
 
 **Fix:** Such receipts already have early rows. Expiry reads those above the watermark, and lowers its cutoff below their receipts. The removal
 of single receipts then takes the erased ones that this spares. Writing the rows above the commit timestamp was rejected: the directory refuses
-a timestamp that is far ahead, so publication would stall. Receipts of 0.1.0 have no early rows, and keep the old behavior.
+a timestamp that is far ahead, so publication would stall. Receipts of 0.1.0 have no early rows, so expiry also reads
+the receipts of the 10 minutes above the watermark; only one whose shard was further ahead escapes that.
 
 **Test:** `TestHoldKeepsAReceiptThatIsAheadOfTheDirectory` in `internal/simulation`.
 

@@ -2,7 +2,6 @@ package purge
 
 import (
 	"bytes"
-	"cmp"
 	"path"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -24,28 +23,6 @@ func makeEarlyRows(rows []*pb.Mutation, rowTimestamp hlc.Timestamp) (earlyRows [
 		}
 	}
 	return earlyRows
-}
-
-// limitCutoffByEarlyRows calls done with the highest timestamp, up to cutoff, that is below the rows of every receipt
-// with an early row in span. The rows of other receipts are not below their commit timestamps.
-func (service *Service) limitCutoffByEarlyRows(span *pb.Span, cutoff hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
-	const pageLength = pb.MaxValueBytes / maxPartBytes // The parts of one page fit in a multi-get.
-	service.readPage(&pb.ScanRequest{Span: span, Limit: pageLength}, func(earlyRows []*pb.Row, remaining *pb.Span, failure *pb.Error) {
-		var keys [][]byte
-		for _, row := range earlyRows {
-			keys = append(keys, append([]byte(receiptPrefix), row.Key[len(earlyPrefix):]...))
-		}
-		service.getRows(keys, func(parts []*pb.Row, getFailure *pb.Error) {
-			for _, part := range parts {
-				cutoff = min(cutoff, hlc.Timestamp(part.Timestamp-1))
-			}
-			if failure = cmp.Or(failure, getFailure); failure != nil || remaining == nil {
-				done(cutoff, failure)
-			} else {
-				service.limitCutoffByEarlyRows(remaining, cutoff, done)
-			}
-		})
-	})
 }
 
 // markUncheckedReceipts stores uncheckedThroughKey unless it exists. No publisher writes a row before that.

@@ -113,7 +113,7 @@ func (service *Service) expireThrough(watermark hlc.Timestamp, previous *pb.Row,
 		return
 	}
 	service.isExpiring = true
-	service.limitCutoffByEarlyRows(pb.NewSpan(makeSpanAfter(earlyPrefix, watermark)), watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
+	service.findExpiryCutoff(watermark, func(cutoff hlc.Timestamp, failure *pb.Error) {
 		if service.isExpiring = false; failure == nil {
 			request := &pb.Request{Write: makeExpiration(watermark, cutoff, previous)}
 			service.options.Coordinator.ServeDirectory(request, func(*pb.Response) { done() })

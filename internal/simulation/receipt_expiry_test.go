@@ -87,3 +87,27 @@ func TestHoldKeepsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 		require.Nil(t, scenario.getDirectoryRow(gateway, "purge/name/job"))
 	})
 }
+
+// Earlier releases did not write a claim again with its receipt.
+func TestHoldKeepsAClaimThatIsOlderThanItsReceipt(t *testing.T) {
+	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
+		putRow := func(key string, value []byte) {
+			_, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Value: value}}}})
+			require.NoError(t, err)
+		}
+		putRow("purge/claim/job", []byte("claim"))
+		scenario.runFor(time.Second)
+		holdTimestamp := scenario.servePut(gateway, 1)
+		scenario.expireReceiptsUnderHold(gateway, holdTimestamp, func() {
+			receipt := &shardpb.Receipt{
+				Id: &pb.RequestId{ClientId: 1, Sequence: 1}, Name: "job", Spans: scenario.makePurge("", 1).RangeDeletes,
+				Cutoff: holdTimestamp, CommitTimestamp: scenario.servePut(gateway, 1),
+			}
+			encoded, err := receipt.MarshalVT()
+			require.NoError(t, err)
+			scenario.runFor(time.Second)
+			putRow("purge/receipt/"+receipt.GetPurgeID()+"/0000", encoded)
+		})
+		require.NotNil(t, scenario.getDirectoryRow(gateway, "purge/claim/job"))
+	})
+}
