@@ -192,9 +192,20 @@ type Pin struct {
 	LastIndex uint64
 }
 
+// findOldestPinnedIndex returns the index of the oldest segment that has entries, or -1.
+func (log *Log) findOldestPinnedIndex() int {
+	return slices.IndexFunc(log.segments, func(segment *segment) bool { return segment.entryCount > 0 })
+}
+
+// IsPinnedBelow reports whether the segment of GetPinningGroups is sealed, and has an entry below timestamp.
+func (log *Log) IsPinnedBelow(timestamp hlc.Timestamp) bool {
+	oldest := log.findOldestPinnedIndex()
+	return oldest >= 0 && oldest < len(log.segments)-1 && log.segments[oldest].own.lowestTimestamp < timestamp
+}
+
 // GetPinningGroups returns the groups that have entries in the oldest segment that has any.
 func (log *Log) GetPinningGroups() []Pin {
-	oldest := slices.IndexFunc(log.segments, func(segment *segment) bool { return segment.entryCount > 0 })
+	oldest := log.findOldestPinnedIndex()
 	if oldest < 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
 const (
@@ -187,10 +188,23 @@ func (store *Store) truncateLog() {
 	}
 	waitsForFollowers := logBytes <= 2*limit && lowestTimestamp >= target
 	isUrgent := logBytes > limit*5/4 || lowestTimestamp < target
+	// At one segment per call, the erasure of a backlog would take a maintenanceInterval for each.
+	var previous []raftlog.Pin
+	for pins := store.log.GetPinningGroups(); !slices.Equal(pins, previous); pins = store.log.GetPinningGroups() {
+		if previous != nil && !store.log.IsPinnedBelow(target) {
+			break
+		}
+		store.releasePins(pins, logBytes, waitsForFollowers, isUrgent)
+		previous = pins
+	}
+}
+
+// releasePins truncates each group of pins that can be, and prepares that for the others.
+func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFollowers, isUrgent bool) {
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
-	writtenBytes := store.log.GetStats().WrittenBytes
-	mayRewrite := logBytes > limit && writtenBytes >= store.maintenance.nextRewriteBytes
-	for _, pin := range store.log.GetPinningGroups() {
+	now, writtenBytes := store.options.Loop.GetMonotonicTime(), store.log.GetStats().WrittenBytes
+	mayRewrite := logBytes > store.options.Budgets.LogBytes && writtenBytes >= store.maintenance.nextRewriteBytes
+	for _, pin := range pins {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch {
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
