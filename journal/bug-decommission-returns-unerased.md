@@ -8,7 +8,7 @@ State: fixed
 
 **Cause:** The command waited for the erasure of reachable nodes only.
 
-**Fix:** It waits for every node, and names an unreachable one with the remedy.
+**Fix:** It waits for every node, and names an unreachable one with the remedy. `status` warns of removed nodes that are not erased.
 
 **Test:** `TestDecommissionWaitsForAnUnreachableNodeThatIsNotErased` in `internal/cli`.
 

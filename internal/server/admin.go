@@ -169,7 +169,14 @@ func (server *Server) sampleCluster(ctx context.Context, request *pb.GetClusterS
 			nodes[index] = &pb.NodeStatus{NodeId: reply.node.Id, Address: reply.node.Address, Zone: reply.node.Zone, Error: reply.err.Error()}
 		}
 	}
+	erasureWarnings, err := callOnLoop(ctx, server, func(done func([]string, *pb.Error)) {
+		done(listErasureWarnings(server.node.Directory.ListNodes()), nil)
+	})
+	if err != nil {
+		return nil, err
+	}
 	cluster, stored := summarizeCluster(nodes, routes, request.IncludeHealthyShards), server.identity.Load()
+	cluster.Warnings = append(cluster.Warnings, erasureWarnings...)
 	cluster.ClusterId, cluster.NodeId = uint64(stored.ClusterID), uint32(stored.NodeID)
 	for _, node := range nodes {
 		node.Replicas = nil
