@@ -24,7 +24,7 @@ func (checker *Checker) checkSeals(history History) {
 	changes := sealHistory(slices.Clone(history.SealChanges))
 	for _, write := range history.Writes {
 		for _, span := range write.RangeDeletes {
-			if write.SealsSpans {
+			if write.SealsSpans && write.Outcome != OutcomeNotApplied {
 				isAcknowledged := write.Outcome == OutcomeAcknowledged
 				changes = append(changes, SealChange{write.StartTime, write.EndTime, span, false, isAcknowledged, write.Cutoff})
 			}

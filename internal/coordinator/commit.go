@@ -97,7 +97,18 @@ func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span
 		}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
-	commit.proposeOnShards(commit.beginStep(prepareTimeout), homeSpan.ListKeysOutside(), buildCommand, commit.decide)
+	commit.proposeOnShards(commit.beginStep(prepareTimeout), homeSpan.ListKeysOutside(), buildCommand, commit.finishPrepare)
+}
+
+// finishPrepare decides. A sealing write first waits for the puts that were prepared before it, so that it commits above them.
+func (commit *commit) finishPrepare(highestPrepare hlc.Timestamp, failure *pb.Error) {
+	if failure != nil || !shardpb.IsSealing(commit.request) {
+		commit.decide(highestPrepare, failure)
+		return
+	}
+	commit.beginStep(prepareTimeout).waitForPreparedPuts(commit.request.RangeDeletes, hlc.MaxTimestamp, func(highest hlc.Timestamp, failure *pb.Error) {
+		commit.decide(max(highestPrepare, highest), failure)
+	})
 }
 
 // findMutationIndex returns the index of the first mutation at or above key.
@@ -123,7 +134,8 @@ func (commit *commit) clipWrite(span keyspan.Span) *pb.WriteRequest {
 	if !span.IsUnbounded() {
 		endIndex = commit.findMutationIndex(span.End)
 	}
-	part := &pb.WriteRequest{Id: commit.request.Id, Cutoff: commit.request.Cutoff, Mutations: commit.mutations[commit.findMutationIndex(span.Start):endIndex:endIndex]}
+	part := shardpb.NewEmptyPart(commit.request)
+	part.Mutations = commit.mutations[commit.findMutationIndex(span.Start):endIndex:endIndex]
 	for _, deleted := range commit.rangeDeletes.findOverlapping(span) {
 		part.RangeDeletes = append(part.RangeDeletes, pb.NewSpan(deleted.Intersect(span)))
 	}
@@ -131,8 +143,10 @@ func (commit *commit) clipWrite(span keyspan.Span) *pb.WriteRequest {
 }
 
 func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
-	if code := failure.GetCode(); code == pb.ErrorCode_ERROR_CODE_DISK_FULL || code == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
+	switch failure.GetCode() {
+	case pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_STALE_FENCE:
 		commit.refusal = failure
+	default:
 	}
 	if failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
 		// The abort moves the home shard past a participant's GC threshold, so that the next attempt passes it.
@@ -186,6 +200,11 @@ func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.Sh
 		commit.resolveParts(commit.beginStep(0), pending, listAllKeys(), func() { commit.finish(result) })
 	}
 	commit.proposeOnShards(commit.beginStep(0), homeSpan.ListKeysOutside(), buildCommand, func(unresolved hlc.Timestamp, _ *pb.Error) {
+		// A fence that follows the answer must be above every seal, or the next removal would be refused.
+		if shardpb.IsSealing(commit.request) {
+			resolveAll()
+			return
+		}
 		// A purge is answered only once its receipt, which Finish adds, depends on no other shard.
 		if unresolved == 0 || len(commit.rangeDeletes) == 0 {
 			commit.setResult(result)

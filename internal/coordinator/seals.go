@@ -22,7 +22,8 @@ const (
 // LogSealChange calls done once every shard of change's spans has applied it, with the highest of their timestamps.
 // After a failure, any of the shards may have applied it. ABORTED means that it needs a later fence.
 func (coordinator *Coordinator) LogSealChange(user string, change *shardpb.ChangeSeals, done func(hlc.Timestamp, *pb.Error)) {
-	coordinator.visitSpans(user, change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+	job := &job{coordinator: coordinator, principal: user, timeout: requestTimeout}
+	job.visitSpans(change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
 		part := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.IsRemoval, Fence: change.Fence}
 		return &coordinatorpb.ShardRequest{Command: &shardpb.Command{Kind: &shardpb.Command_ChangeSeals{ChangeSeals: part}}}
 	}, done)
@@ -31,16 +32,20 @@ func (coordinator *Coordinator) LogSealChange(user string, change *shardpb.Chang
 // WaitForPreparedPuts calls done once every put in spans that was prepared at or below through is resolved,
 // with a timestamp at or above their commit timestamps.
 func (coordinator *Coordinator) WaitForPreparedPuts(spans []*pb.Span, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
-	coordinator.visitSpans("", spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+	(&job{coordinator: coordinator, timeout: requestTimeout}).waitForPreparedPuts(spans, through, done)
+}
+
+func (job *job) waitForPreparedPuts(spans []*pb.Span, through hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
+	job.visitSpans(spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{CheckPreparedPuts: &coordinatorpb.PreparedPutQuery{Spans: spans, Through: uint64(through)}}
 	}, done)
 }
 
-// visitSpans sends each shard of spans a request for those that overlap it.
-func (coordinator *Coordinator) visitSpans(user string, spans []*pb.Span, buildRequest func([]*pb.Span) *coordinatorpb.ShardRequest,
+// visitSpans sends each shard of spans a request for those that overlap it, and then cancels job.
+func (job *job) visitSpans(spans []*pb.Span, buildRequest func([]*pb.Span) *coordinatorpb.ShardRequest,
 	done func(hlc.Timestamp, *pb.Error),
 ) {
-	job, keys := &job{coordinator: coordinator, principal: user, timeout: requestTimeout}, convertSpans(spans)
+	keys := convertSpans(spans)
 	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
 		var addressed keyspan.Span
 		job.newKeyCall(key, func(segment routing.Segment) *coordinatorpb.ShardRequest {
@@ -125,6 +130,9 @@ func (coordinator *Coordinator) ListSeals(span keyspan.Span, done func(*pb.ListS
 }
 
 func (handler *shardHandler) listSeals(state *shard.State) *coordinatorpb.ShardResponse {
+	if state.HasSealingPart(handler.request.ListSeals.GetKeySpan()) { // It may have committed.
+		return &coordinatorpb.ShardResponse{Error: state.NewSealingConflict()}
+	}
 	response, byteCount := &coordinatorpb.ShardResponse{}, 0
 	for seal := range state.Seals.ListSeals(handler.request.ListSeals.GetKeySpan()) {
 		if byteCount >= maxSealPageBytes {

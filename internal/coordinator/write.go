@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // abortBackoff separates the attempts of a write that aborts at once, because a participant is unavailable.
@@ -16,7 +17,7 @@ const abortBackoff = 50 * time.Millisecond
 // forwardWrite fixes the cutoff if the write has none, and sends it to the leader of its home shard.
 func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 	job.transferTime = routing.GetTransferTime(write.GetBatchBytes())
-	if len(write.RangeDeletes) == 0 || write.Cutoff != 0 {
+	if len(write.RangeDeletes) == 0 || write.Cutoff != 0 || shardpb.IsSealing(write) {
 		job.sendWrite(write, write.Cutoff, respond)
 		return
 	}

@@ -53,13 +53,6 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 
 func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
 	named := service.newNamedWrite(write, respond)
-	if write.Purge.Seal { // This cutoff serves only the limits.
-		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
-			named.proposed.Cutoff, named.cutoffFailure = cutoff, failure
-			named.runAttempt()
-		})
-		return
-	}
 	if write.Cutoff != 0 || write.Purge.RequiresClaim {
 		named.runAttempt()
 		return
@@ -245,11 +238,7 @@ func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 }
 
 func (named *namedWrite) sendWrite() {
-	if named.write.Purge.Seal {
-		named.service.sealAndPurge(named.makeWrite(named.claim), false, named.handleAnswer)
-		return
-	}
-	named.service.options.Coordinator.Serve(&pb.Request{Write: named.makeWrite(named.claim)}, named.handleAnswer)
+	named.service.sendPurge(named.makeWrite(named.claim), named.handleAnswer)
 }
 
 // handleAnswer continues after the write was sent. A leader does not record its refusal, so another attempt with the
@@ -275,7 +264,7 @@ func (named *namedWrite) handleAnswer(answer *pb.Response) {
 func isUnrecordedRefusal(code pb.ErrorCode) bool {
 	return slices.Contains([]pb.ErrorCode{
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_OVERLOADED,
+		pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.ErrorCode_ERROR_CODE_STALE_FENCE,
 	}, code)
 }
 

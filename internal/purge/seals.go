@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -27,8 +29,6 @@ type sealChange struct {
 	isRemoval bool
 	// write has the spans as its range deletes. Its ID, if set, has a result before the call is acknowledged.
 	write *pb.WriteRequest
-	// checksLimits validates the purge before anything is sealed.
-	checksLimits bool
 	// Either done gets a timestamp at or above every put in the sealed spans, or respond gets a failure or the ID's result.
 	done           func(hlc.Timestamp)
 	respond        store.Responder
@@ -64,27 +64,15 @@ func (change *sealChange) start(fence *pb.Fence) {
 		switch {
 		case change.respondIfFailed(failure):
 		case change.write.Id == nil:
-			change.admitChange(now)
+			change.applyChange()
 		default:
 			change.service.options.Coordinator.FindResult(change.write, func(result *pb.Response, failure *pb.Error) {
 				if result != nil {
 					change.respond(result)
 				} else if !change.respondIfFailed(failure) {
-					change.admitChange(now)
+					change.applyChange()
 				}
 			})
-		}
-	})
-}
-
-func (change *sealChange) admitChange(now uint64) {
-	if !change.checksLimits {
-		change.applyChange()
-		return
-	}
-	change.service.validatePurge(change.write, now, func(failure *pb.Error) {
-		if !change.respondIfFailed(failure) {
-			change.applyChange()
 		}
 	})
 }
@@ -129,19 +117,14 @@ func (change *sealChange) handleRefusal(refusal *pb.Error) {
 	if change.hasCallerFence {
 		stale = pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "%s", refusal.Message)
 	}
-	// The caller of a purge continues with a new ID, so the old one must not commit later.
-	readResult, cancelsID := coordinator.FindResult, change.hasCallerFence && change.write.Purge.GetSeal()
-	if cancelsID {
-		readResult = coordinator.CancelWrite
-	}
 	if change.write.Id == nil {
 		change.respondIfFailed(stale)
 		return
 	}
-	readResult(change.write, func(result *pb.Response, failure *pb.Error) {
+	coordinator.FindResult(change.write, func(result *pb.Response, failure *pb.Error) {
 		switch {
 		case change.respondIfFailed(convertSealFailure(failure)):
-		case result == nil, cancelsID && result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
+		case result == nil:
 			change.respondIfFailed(stale)
 		default:
 			change.respond(result)
@@ -149,24 +132,49 @@ func (change *sealChange) handleRefusal(refusal *pb.Error) {
 	})
 }
 
-// sealAndPurge seals the spans of write, and only then fixes its cutoff and sends it. It ignores write.Cutoff.
-//
-// The node may pause before it fixes the cutoff. Logging the seal again proves that no shard was unsealed in between,
-// so the cutoff covers no put that follows a removal.
-func (service *Service) sealAndPurge(write *pb.WriteRequest, checksLimits bool, respond store.Responder) {
-	change := &sealChange{service: service, write: write, checksLimits: checksLimits, respond: respond}
-	change.done = func(hlc.Timestamp) {
-		service.findSealCutoff(write.RangeDeletes, func(cutoff uint64, failure *pb.Error) {
-			if change.respondIfFailed(failure) {
-				return
-			}
-			change.logChange(func(hlc.Timestamp) {
-				sent := copyWrite(write, write.Id, write.LowestUnansweredSequence, cutoff)
-				service.options.Coordinator.Serve(&pb.Request{Write: sent}, respond)
-			})
-		})
+// sealAndPurge serves a purge with a seal, which is one write that its home shard commits or aborts as a whole.
+// For a request without a fence, the node fixes one. It never fixes a second one, because the caller may have gone.
+func (service *Service) sealAndPurge(request *pb.WriteRequest, respond store.Responder) {
+	service.findSealCutoff(request.RangeDeletes, func(now uint64, failure *pb.Error) {
+		if failure != nil {
+			respond(&pb.Response{Error: failure})
+			return
+		}
+		write, finish := copyWrite(request, request.Id, request.LowestUnansweredSequence, now), respond // This cutoff serves only the limits.
+		if write.Purge.Fence.GetToken() == 0 {
+			write.Purge = proto.CloneOf(write.Purge)
+			write.Purge.Fence = &pb.Fence{Token: now}
+			finish = func(response *pb.Response) { respond(hideStaleFence(write, response)) }
+		}
+		switch send := func() { service.sendPurge(write, finish) }; {
+		case write.Purge.Name != "":
+			service.newNamedWrite(write, finish).runAttempt()
+		case write.Purge.AllowLarge:
+			send()
+		default:
+			service.admitPurge(write, finish, send)
+		}
+	})
+}
+
+// hideStaleFence tells a caller that knows no fences to try again, with a new ID if it has sent one.
+func hideStaleFence(write *pb.WriteRequest, response *pb.Response) *pb.Response {
+	if response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
+		return response
 	}
-	change.start(write.Purge.Fence)
+	code := pb.ErrorCode_ERROR_CODE_ABORTED
+	if write.Id == nil {
+		code = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+	}
+	return &pb.Response{Error: pb.NewError(code, "the purge changed nothing; repeat it: %s", response.Error.Message)}
+}
+
+// sendPurge sends an admitted write to its home shard. One with a seal gets its cutoff when it commits.
+func (service *Service) sendPurge(write *pb.WriteRequest, respond store.Responder) {
+	if write.Purge.GetSeal() {
+		write = copyWrite(write, write.Id, write.LowestUnansweredSequence, 0)
+	}
+	service.options.Coordinator.Serve(&pb.Request{Write: write}, respond)
 }
 
 // IssueSealFence returns the fence for a change of the seals of valid spans.

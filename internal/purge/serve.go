@@ -13,10 +13,10 @@ import (
 func (service *Service) ServePurge(request *pb.Request, respond store.Responder, serve func(*pb.Request, store.Responder)) {
 	write := request.Write
 	switch {
+	case write.Purge.GetSeal():
+		service.sealAndPurge(write, respond)
 	case write.Purge.GetName() != "":
 		service.serveNamed(write, respond)
-	case write.Purge.GetSeal():
-		service.sealAndPurge(write, true, respond)
 	case write.Purge.GetAllowLarge():
 		serve(request, respond)
 	case write.Cutoff != 0:

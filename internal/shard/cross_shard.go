@@ -20,6 +20,9 @@ import (
 // gets higher timestamps and cutoffs on all of the write's shards.
 //
 // A write with one participant needs no Resolve: Order and Finish apply the two parts.
+//
+// A sealing part holds back the puts and the removals of seals in its spans, and its Resolve adds the seal. The
+// coordinator waits for the puts that were prepared earlier before it decides, so every put is below the commit timestamp.
 
 func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) *PendingWrite {
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
@@ -40,9 +43,18 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		result.setAnswer(id, reusedIDResult)
 		return
 	}
-	if machine.state.putsSealedKey(prepare.GetPart()) && machine.state.FindPrepared(id) == nil {
-		result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED})
-		return
+	if state, part := &machine.state, prepare.GetPart(); state.FindPrepared(id) == nil {
+		switch {
+		case state.putsSealedKey(part):
+			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED})
+		case state.putsKeyOfSealingPart(part): // Waiting could deadlock: the purge waits for this write's other parts.
+			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED})
+		default:
+			result.Error = state.checkSealFence(part)
+		}
+		if result.Error != nil {
+			return
+		}
 	}
 	result.Timestamp = machine.preparePart(prepare, timestamp)
 }
@@ -65,6 +77,9 @@ func (machine *Machine) preparePart(prepare *shardpb.Prepare, timestamp hlc.Time
 			Part: part, HomeKey: prepare.HomeKey, Timestamp: uint64(timestamp), PendingTimestamp: prepare.PendingTimestamp,
 			ConflictsWithReusedId: prepare.ConflictsWithReusedId,
 		}).SortPart())
+		if shardpb.IsSealing(part) {
+			machine.state.indexSealingParts()
+		}
 	}
 	return timestamp
 }
@@ -138,11 +153,17 @@ func (machine *Machine) applyResolve(resolve *shardpb.Resolve) {
 	if prepared == nil || resolve.GetHomeKeyHash() != 0 && resolve.HomeKeyHash != shardpb.HashHomeKey(prepared.HomeKey) {
 		return
 	}
-	if prepared.Timestamp < resolve.GetCommitTimestamp() {
+	isCommitted := prepared.Timestamp < resolve.GetCommitTimestamp()
+	if isCommitted {
 		machine.installWrite(prepared.Part, hlc.Timestamp(resolve.CommitTimestamp), id)
 	}
 	machine.ownRecords()
 	removeRecord(&machine.state.Prepared, &machine.state.preparedIDs, id)
+	if state := &machine.state; shardpb.IsSealing(prepared.Part) {
+		if state.indexSealingParts(); isCommitted {
+			state.Seals = state.Seals.AddSpans(state.clipSpans(prepared.Part.RangeDeletes), state.HighestTimestamp)
+		}
+	}
 }
 
 func (machine *Machine) applyFinish(finish *shardpb.Finish, timestamp hlc.Timestamp) *pb.Error {
@@ -156,7 +177,8 @@ func (machine *Machine) applyFinish(finish *shardpb.Finish, timestamp hlc.Timest
 	if !pending.IsDecided() {
 		return nil
 	}
-	stored := storedResult{timestamp: hlc.Timestamp(pending.CommitTimestamp), cutoff: shardpb.GetPurgeCutoff(pending.Request)}
+	commit := hlc.Timestamp(pending.CommitTimestamp)
+	stored := storedResult{timestamp: commit, cutoff: shardpb.GetCommittedCutoff(pending.Request, commit)}
 	if pending.Error != nil {
 		stored = storedResult{code: pending.Error.Code, timestamp: hlc.Timestamp(pending.Error.Timestamp)}
 	} else if pending.DefersResolution {

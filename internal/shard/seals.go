@@ -13,14 +13,10 @@ import (
 
 // applyChangeSeals refuses a change that would reverse one logged after its fence, because it may be a delayed duplicate.
 func (state *State) applyChangeSeals(change *shardpb.ChangeSeals, timestamp hlc.Timestamp) *pb.Error {
-	var spans []keyspan.Span
-	for _, span := range change.Spans {
-		if clipped := span.GetKeySpan().Intersect(state.Descriptor.GetKeySpan()); !clipped.IsEmpty() {
-			spans = append(spans, clipped)
-		}
-	}
-	spans = keyspan.Merge(spans)
+	spans := state.clipSpans(change.Spans)
 	switch fence := hlc.Timestamp(change.Fence); {
+	case change.IsRemoval && slices.ContainsFunc(spans, state.HasSealingPart):
+		return state.NewSealingConflict()
 	case change.IsRemoval && !state.hasSealAfter(spans, fence):
 		state.Seals, state.SealRemovalTimestamp = state.Seals.RemoveSpans(spans), timestamp
 	case !change.IsRemoval && state.SealRemovalTimestamp <= fence:
@@ -30,6 +26,50 @@ func (state *State) applyChangeSeals(change *shardpb.ChangeSeals, timestamp hlc.
 			state.Descriptor.Id, fence)
 	}
 	return nil
+}
+
+// clipSpans returns the union of the keys of spans that lie in the shard.
+func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
+	for _, span := range spans {
+		if part := span.GetKeySpan().Intersect(state.Descriptor.GetKeySpan()); !part.IsEmpty() {
+			clipped = append(clipped, part)
+		}
+	}
+	return keyspan.Merge(clipped)
+}
+
+// checkSealFence refuses a sealing write or part that would reverse a removal logged after its fence.
+func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
+	if fence := request.GetPurge().GetFence().GetToken(); shardpb.IsSealing(request) && state.SealRemovalTimestamp > hlc.Timestamp(fence) {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
+	}
+	return nil
+}
+
+// indexSealingParts derives sealingParts, in an array that no other State shares.
+func (state *State) indexSealingParts() {
+	state.sealingParts = nil
+	for _, prepared := range state.Prepared {
+		if shardpb.IsSealing(prepared.Part) {
+			state.sealingParts = append(state.sealingParts, prepared)
+		}
+	}
+}
+
+// HasSealingPart reports whether an unresolved purge with a seal overlaps span.
+func (state *State) HasSealingPart(span keyspan.Span) bool {
+	return slices.ContainsFunc(state.sealingParts, func(prepared *PreparedWrite) bool { return prepared.Overlaps(span) })
+}
+
+// NewSealingConflict returns the retryable error of a request that must wait for a sealing part.
+func (state *State) NewSealingConflict() *pb.Error {
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has an unfinished purge with a seal in the span", state.Descriptor.Id)
+}
+
+func (state *State) putsKeyOfSealingPart(request *pb.WriteRequest) bool {
+	return len(state.sealingParts) > 0 && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
+		return !next.Delete && state.HasSealingPart(keyspan.FromKey(next.Key))
+	})
 }
 
 func (state *State) hasSealAfter(spans []keyspan.Span, timestamp hlc.Timestamp) bool {

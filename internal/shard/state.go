@@ -37,6 +37,8 @@ type State struct {
 	preparedIDs, pendingIDs []tombstone.RequestID
 	// preparedBounds parallels a prefix of Prepared.
 	preparedBounds []preparedBounds
+	// sealingParts are the elements of Prepared that seal.
+	sealingParts []*PreparedWrite
 	// Receipts are the purges that the directory may not store yet, in the order of GetLogTimestamp.
 	Receipts []*shardpb.Receipt
 	// Rejoins tell a replica's current disk from its earlier copies. Split-off shards inherit them.
@@ -95,6 +97,7 @@ func (state *State) indexRecords() *State {
 		prepared.SortPart()
 	}
 	state.preparedIDs, state.pendingIDs = listIDs(state.Prepared), listIDs(state.Pending)
+	state.indexSealingParts()
 	return state
 }
 

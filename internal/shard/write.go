@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -27,6 +28,9 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 			return false
 		}
 		if seals := machine.state.Seals; seals != nil && !next.isDelete && seals.ContainsKey(next.key) {
+			return false
+		}
+		if len(machine.state.sealingParts) > 0 && machine.state.HasSealingPart(keyspan.FromKey(next.key)) {
 			return false
 		}
 	}
@@ -62,8 +66,17 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		result.setAnswer(id, stored.checkFingerprint(ComputeFingerprint(request)))
 		return nil
 	}
-	stored := storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED}
-	if !machine.state.putsSealedKey(request) {
+	var stored storedResult
+	staleFence := machine.state.checkSealFence(request)
+	switch {
+	case staleFence != nil:
+		stored.code = pb.ErrorCode_ERROR_CODE_ABORTED
+	case machine.state.putsSealedKey(request):
+		stored.code = pb.ErrorCode_ERROR_CODE_SEALED
+	case machine.state.putsKeyOfSealingPart(request):
+		result.Error = machine.state.NewSealingConflict()
+		return nil
+	default:
 		var err error
 		if stored, err = machine.evaluateWrite(request, timestamp); err != nil {
 			return err
@@ -82,6 +95,7 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 		machine.results.storeResult(client, id, stored)
 	}
 	result.setAnswer(id, stored)
+	result.Error = cmp.Or(staleFence, result.Error)
 	return nil
 }
 
@@ -91,8 +105,12 @@ func (result *Result) setAnswer(id tombstone.RequestID, stored storedResult) {
 	}
 }
 
-// ContainsWrite reports whether every key that request writes is in span.
+// ContainsWrite reports whether one entry of the shard with span applies request: every key that it writes is in span, and it
+// seals nothing. A seal always takes two phases, because it waits for the prepared puts.
 func ContainsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
+	if shardpb.IsSealing(request) {
+		return false
+	}
 	for _, mutation := range request.Mutations {
 		if !span.ContainsKey(mutation.Key) {
 			return false
@@ -154,7 +172,7 @@ func (machine *Machine) installWrite(request *pb.WriteRequest, commit hlc.Timest
 	for _, deleted := range request.RangeDeletes {
 		machine.tombstones = append(machine.tombstones, tombstone.Tombstone{
 			ID: shardpb.ConvertRequestID(request.Id), Span: deleted.GetKeySpan(), RuleVersion: tombstone.CurrentRuleVersion,
-			Cutoff: hlc.Timestamp(request.Cutoff), Commit: commit,
+			Cutoff: shardpb.GetCommittedCutoff(request, commit), Commit: commit,
 		})
 	}
 }
@@ -179,7 +197,7 @@ func (machine *Machine) insertTombstones() {
 func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.Timestamp) {
 	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
 		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
-			Id: request.Id, Spans: request.RangeDeletes, Cutoff: request.Cutoff, CommitTimestamp: uint64(commit),
+			Id: request.Id, Spans: request.RangeDeletes, Cutoff: uint64(shardpb.GetCommittedCutoff(request, commit)), CommitTimestamp: uint64(commit),
 			Seal: request.Purge.GetSeal(),
 			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
 		})

@@ -43,7 +43,7 @@ func (scenario *scenario) tryCreateHold(gateway *machine, name string, fence *pb
 func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 	for step, isLast := range map[string]func(*coordinatorpb.ShardRequest) bool{
 		"before the start":  nil,
-		"before the seal":   changesSeals,
+		"before the seal":   func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetPrepare() != nil },
 		"before the cutoff": func(request *coordinatorpb.ShardRequest) bool { return request.CheckPreparedPuts != nil },
 		"before the purge":  sendsPurge,
 	} {

@@ -24,14 +24,20 @@ func runNamedScenario(t *testing.T, script func(scenario *scenario, gateway *mac
 	t.Parallel()
 	for seed := range uint64(5) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			scenario := startScenario(t, seed, func(parameters *parameters) { parameters.shardCount = 2 })
-			for index := range 3 {
-				scenario.transferLeader(identity.DirectoryShardID+identity.ShardID(index), scenario.machines[index])
-			}
+			scenario := startTwoShardScenario(t, seed)
 			script(scenario, scenario.machines[4])
 			require.NoError(t, scenario.finish().Err)
 		})
 	}
+}
+
+// startTwoShardScenario returns a cluster whose first three nodes lead the directory and two shards.
+func startTwoShardScenario(t *testing.T, seed uint64) *scenario {
+	scenario := startScenario(t, seed, func(parameters *parameters) { parameters.shardCount = 2 })
+	for index := range 3 {
+		scenario.transferLeader(identity.DirectoryShardID+identity.ShardID(index), scenario.machines[index])
+	}
+	return scenario
 }
 
 // dropShardRequests drops the shard requests between nodes for which isDropped holds.

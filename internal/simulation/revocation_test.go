@@ -74,7 +74,7 @@ func TestRevocationRefusesDelayedSealChange(t *testing.T) {
 				scenario.requireSealChange(span, !isRemoval)
 				require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) { changeSeal(!isRemoval, done) }))
 				defer scenario.world.AddInterceptor(func(_, _ identity.NodeID, channel transport.Channel, payload []byte) (time.Duration, bool) {
-					if decodeShardRequest(channel, payload).GetCommand().GetChangeSeals() == nil {
+					if request := decodeShardRequest(channel, payload); request == nil || !changesSeals(request) && !sendsPurge(request) {
 						return 0, false
 					}
 					delayedCount++

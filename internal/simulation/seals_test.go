@@ -132,11 +132,8 @@ func (scenario *scenario) makeSealedPurge(name string, keyIndexes ...int) *pb.Wr
 
 func TestRerunOfASealedPurgeIgnoresEarlierCutoffs(t *testing.T) {
 	for name, isLast := range map[string]func(*coordinatorpb.ShardRequest) bool{
-		"before the seal": changesSeals,
-		"half sealed": func(request *coordinatorpb.ShardRequest) bool {
-			return changesSeals(request) && request.ShardId != uint64(firstShard)
-		},
 		"before the purge": sendsPurge,
+		"half prepared":    func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetPrepare() != nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
@@ -145,7 +142,10 @@ func TestRerunOfASealedPurgeIgnoresEarlierCutoffs(t *testing.T) {
 					gateway.Serve(&pb.Request{Write: scenario.makeSealedPurge("job", 1, 8)}, func(*pb.Response) {})
 				})
 				gateway.kill(time.Millisecond)
+				scenario.dropShardRequests(isLast)
 				scenario.requireSealChange(makeKeySpan(8, 9), true)
+				scenario.world.SetFilter(nil)
+				scenario.runFor(5 * time.Second)
 				scenario.servePut(other, 8)
 				require.ErrorContains(t, scenario.serveWrite(other, scenario.makePurge("job", 1, 8)).Error, "choose another name")
 				preview, failure := scenario.previewPurge(other, scenario.makeSealedPurge("job", 1, 8))
@@ -160,7 +160,7 @@ func TestRerunOfASealedPurgeIgnoresEarlierCutoffs(t *testing.T) {
 	}
 }
 
-func TestRemovalDuringASealedPurgeEndsItsGuarantee(t *testing.T) {
+func TestRemovalDuringASealedPurgeAbortsIt(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		var result *pb.Response
 		scenario.pauseAtRequest(gateway, sendsPurge, func(gateway *node.Node) {
@@ -172,7 +172,7 @@ func TestRemovalDuringASealedPurgeEndsItsGuarantee(t *testing.T) {
 		scenario.servePut(scenario.machines[3], 1)
 		gateway.process.Resume()
 		require.True(scenario.t, scenario.runUntil(func() bool { return result != nil }, time.Minute))
-		require.Nil(scenario.t, result.Error)
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_ABORTED, result.Error.GetCode())
 		require.True(scenario.t, scenario.hasRow(gateway, 1))
 		scenario.servePut(gateway, 1)
 	})
@@ -195,7 +195,8 @@ func TestPausedAttemptDoesNotReverseALaterChange(t *testing.T) {
 					}
 				}
 				isAnswered := false
-				scenario.pauseAtRequest(gateway, changesSeals, func(paused *node.Node) {
+				isFirstChange := func(request *coordinatorpb.ShardRequest) bool { return changesSeals(request) || sendsPurge(request) }
+				scenario.pauseAtRequest(gateway, isFirstChange, func(paused *node.Node) {
 					sendAttempt(paused, func(failure *pb.Error) { isAnswered = failure == nil })
 				})
 				require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {

@@ -22,10 +22,33 @@ func ConvertRequestID(id *pb.RequestId) tombstone.RequestID {
 	return tombstone.RequestID{ClientID: id.GetClientId(), Sequence: id.GetSequence(), Timestamp: hlc.Timestamp(id.GetTimestamp())}
 }
 
-// ClipWrite returns the ID and cutoff of request with its mutations and range deletes in span, or
+// IsSealing reports whether request, or a part of it, seals its spans when it commits. Its cutoff is then just below its
+// commit timestamp. A purge with a seal that has a cutoff is from an older release, which logged the seal separately.
+func IsSealing(request *pb.WriteRequest) bool {
+	return request.GetPurge().GetSeal() && request.Cutoff == 0
+}
+
+// NewEmptyPart returns what every part of request has: its ID, and its cutoff or its seal and fence.
+func NewEmptyPart(request *pb.WriteRequest) *pb.WriteRequest {
+	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
+	if IsSealing(request) {
+		part.Purge = &pb.PurgeOptions{Seal: true, Fence: request.Purge.Fence}
+	}
+	return part
+}
+
+// GetCommittedCutoff is GetPurgeCutoff for a write that has committed at commit.
+func GetCommittedCutoff(request *pb.WriteRequest, commit hlc.Timestamp) hlc.Timestamp {
+	if IsSealing(request) && commit != 0 {
+		return commit - 1
+	}
+	return GetPurgeCutoff(request)
+}
+
+// ClipWrite returns the NewEmptyPart of request with its mutations and range deletes in span, or
 // nil if it has none there. The result shares memory with request.
 func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
-	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
+	part := NewEmptyPart(request)
 	for _, mutation := range request.GetMutations() {
 		if span.ContainsKey(mutation.Key) {
 			part.Mutations = append(part.Mutations, mutation)
@@ -70,7 +93,8 @@ func (pending *PendingWrite) GetWriteResponse() *pb.WriteResponse {
 	if pending.GetCommitTimestamp() == 0 {
 		return nil
 	}
-	return NewWriteResponse(pending.GetRequestID(), hlc.Timestamp(pending.CommitTimestamp), GetPurgeCutoff(pending.Request))
+	commit := hlc.Timestamp(pending.CommitTimestamp)
+	return NewWriteResponse(pending.GetRequestID(), commit, GetCommittedCutoff(pending.Request, commit))
 }
 
 // GetRequestID returns the write's ID.
