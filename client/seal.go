@@ -9,8 +9,8 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
-// SealSpans makes Write seal the spans of the range deletes before it fixes their cutoff, so that they stay empty until
-// RemoveSeal. The batch must have only range deletes, and no cutoff. After a failure the spans may be sealed; repeat the write.
+// SealSpans makes Write atomically seal the spans of the range deletes and remove all of their rows, so that they stay empty
+// until RemoveSeal. The batch must have only range deletes, and no cutoff.
 func (batch *Batch) SealSpans() { batch.getPurge().Seal = true }
 
 // CreateSeal makes every batch that puts a key of span fail with ErrSealed, until RemoveSeal. Deletes still apply.

@@ -19,3 +19,5 @@ shards: one can be sealed late, after the other was unsealed and written.
 
 **Cost.** One more round trip for each change of seals, and one more log entry on each shard of a purge; not measured.
 [Clients of earlier releases](bug-unfenced-sealed-purge.md) are protected only in part.
+
+The second logging of the seal was later replaced by [an atomic commit](bug-known-partial-seal.md).

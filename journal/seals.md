@@ -10,7 +10,8 @@ A purge does not stop later writes, so an offboarded tenant could refill. A seal
 | On the leader, before logging | Rejected: the refusal would not be a recorded result, so a delayed duplicate could apply after `seal remove`. |
 | In apply, for `write` and `prepare` | Chosen. `SEALED` is stored under the request ID, also when a participant refuses (`Decide.is_sealed`). A refused value is in the log until that is erased, like one of a failed precondition. |
 
-A part that was prepared before the seal still commits, so creating a seal waits for it, and the purge's cutoff comes last.
+A part that was prepared before the seal still commits, so creating a seal waits for it. A purge with a seal first did that too, and
+then sent its write; it later became [one two-phase write](bug-known-partial-seal.md).
 
 ## Delayed attempts
 

@@ -701,8 +701,8 @@ type PurgeOptions struct {
 	// For a named write: how the caller chose the cutoff, such as "default" or "--written-before 2160h0m0s".
 	// A rerun that has another one, and another cutoff, is refused.
 	CutoffArgument string `protobuf:"bytes,10,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
-	// Seals the spans, and only then fixes the cutoff, so that they stay empty until Purges.RemoveSeal. It needs the
-	// seal permission. The write must have only range deletes, and no cutoff. After a failure, the spans may be sealed.
+	// Atomically seals the spans and removes all of their rows, so that they stay empty until Purges.RemoveSeal. It needs
+	// the seal permission. The write must have only range deletes, and no cutoff.
 	Seal bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	// For a write with seal. Its token may also be the result of GetTimestamp for the spans.
 	Fence         *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`

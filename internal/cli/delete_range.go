@@ -80,7 +80,7 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 	set.Var(&flags.cutoff, "cutoff", "remove the versions at or below this timestamp (default: now)")
 	set.Var(&flags.writtenBefore, "written-before", "remove the rows last written at least this long ago, such as 90d")
 	set.Var(&flags.name, "name", "name the purge, so that running it again has no effect")
-	set.BoolVar(&flags.seals, "seal", false, "seal the spans before the cutoff is fixed, so that they stay empty")
+	set.BoolVar(&flags.seals, "seal", false, "seal the spans and remove all of their rows at once, so that they stay empty")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "show what would be removed, and change nothing")
 	set.BoolVar(&flags.isConfirmed, "yes", false, "do not ask for confirmation")
 	set.BoolVar(&flags.allowsLarge, "allow-large", false, "permit a purge above the cluster's size and shard count limits")
@@ -130,7 +130,7 @@ func (app *app) deleteRange(ctx context.Context, flags *deleteRangeFlags) error 
 	}
 	if flags.seals {
 		batch.SealSpans()
-		return app.warnOfPartialSeal(app.writeBatch(ctx, &batch, clientSpans...))
+		return app.writeBatch(ctx, &batch, clientSpans...)
 	}
 	if flags.name != "" && (cutoff == 0 || !flags.isConfirmed) {
 		checked, err := app.checkPurge(ctx, spans, cutoff, flags, true)

@@ -5,11 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -106,5 +109,49 @@ func TestUndecidedSealedPurgeHoldsBackPutsAndRemovals(t *testing.T) {
 		require.Nil(t, purged.Error)
 		require.Equal(t, pb.ErrorCode_ERROR_CODE_SEALED, put.Error.GetCode())
 		scenario.servePut(gateway, 8)
+	})
+}
+
+func TestChildOfASplitHoldsBackThePutsOfAnUndecidedSealedPurge(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, isPrepared := scenario.t, false
+		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+			isPrepared = isPrepared || request.CheckPreparedPuts != nil
+			return request.CheckPreparedPuts != nil
+		})
+		gateway.process.Post(func() {
+			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1, 8)}, func(*pb.Response) {})
+		})
+		require.True(t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
+		require.Nil(t, scenario.waitForCall(func(done func(*pb.Error)) {
+			gateway.process.Post(func() { gateway.node.Directory.SplitShard(makeKey(8), done) })
+		}))
+		var put *pb.Response
+		gateway.process.Post(func() {
+			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(8)}}}
+			gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { put = response })
+		})
+		scenario.servePut(gateway, 9)
+		scenario.runFor(500 * time.Millisecond)
+		require.Nil(t, put)
+		require.True(t, scenario.runUntil(func() bool { return put != nil }, time.Minute))
+		require.Nil(t, put.Error, "the purge has timed out and aborted")
+	})
+}
+
+func TestInterruptedChangeOfSealsIsWholeOrAbsent(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		scenario.servePut(gateway, 1)
+		scenario.servePut(gateway, 8)
+		sealsSecondShard := func(request *coordinatorpb.ShardRequest) bool {
+			return changesSeals(request) && request.ShardId != uint64(firstShard)
+		}
+		scenario.pauseAtRequest(gateway, sealsSecondShard, func(gateway *node.Node) {
+			gateway.Purges.ChangeSeal("", scenario.newSealRequest(makeKeySpan(1, 9)), false, func(*pb.SealResponse, *pb.Error) {})
+		})
+		gateway.kill(time.Millisecond)
+		scenario.runFor(10 * time.Second)
+		assert.Equal(knownbug.ExpectFailure(scenario.t, "known-partial-seal"),
+			scenario.listSealedAndPurged(gateway, 1), scenario.listSealedAndPurged(gateway, 8))
 	})
 }

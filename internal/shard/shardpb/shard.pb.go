@@ -335,7 +335,7 @@ func (*Command_ChangeSeals) isCommand_Kind() {}
 // span, and a duplicate keeps its first timestamp.
 type Prepare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The write's ID and cutoff, with all of its mutations and range deletes in [start, end).
+	// The write's ID, and its cutoff or its seal and fence, with all of its mutations and range deletes in [start, end).
 	Part    *tidemarkpb.WriteRequest `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	HomeKey []byte                   `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	// The shard's span as the sender knows it. Unless it contains the actual span, part may be
@@ -1609,7 +1609,7 @@ func (x *PendingWrite) GetDefersResolution() bool {
 // PreparedWrite is the unresolved part of a cross-shard write that lies in one shard.
 type PreparedWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The write's ID and cutoff, with its mutations and range deletes in the shard's span.
+	// The write's ID, and its cutoff or its seal and fence, with its mutations and range deletes in the shard's span.
 	Part      *tidemarkpb.WriteRequest `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	HomeKey   []byte                   `protobuf:"bytes,2,opt,name=home_key,json=homeKey,proto3" json:"home_key,omitempty"`
 	Timestamp uint64                   `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`

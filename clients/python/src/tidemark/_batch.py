@@ -50,7 +50,7 @@ class Batch:
         return self
 
     def seal_spans(self) -> Self:
-        """Seal the spans before the cutoff is fixed, so that they stay empty. The batch must have only range deletes, and no cutoff."""
+        """Atomically seal the spans and remove all of their rows. The batch must have only range deletes, and no cutoff."""
         self._request.purge.seal = True
         return self
 
