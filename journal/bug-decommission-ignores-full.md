@@ -1,6 +1,6 @@
 # A decommission is accepted although the only spare node has no space
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the operator's interfaces.
 
@@ -9,8 +9,11 @@ State: partly fixed
 **Cause:** The check counted full nodes, and summed the free bytes of all nodes, including their reserves and the nodes that already hold
 those shards.
 
-**What is left:** The command is refused, naming the full nodes, if a shard has no other spare node. It is still accepted if a spare node is
-above its reserve by less than the replicas' size, and the progress line does not name a disk that fills during the move.
+**Fix:** Nodes report their space above the reserve. The check gives each replica to the node with the most space that lacks its shard, and
+refuses if one does not fit. The progress line names the nodes that are too full. A first fix, which only skipped full nodes, missed a node
+just above its reserve.
 
-**Test:** TestDecommissionIsRefusedIfTheOnlySpareNodeIsFull in `internal/directory`, and
-`TestDecommissionIsRefusedIfTheReplicasExceedTheSpareNodesSpace` for the rest.
+**Test:** `TestDecommissionIsRefusedIfTheOnlySpareNodeIsFull`, `TestDecommissionIsRefusedIfTheReplicasExceedTheSpareNodesSpace` and
+`TestBlockedDecommissionNamesTheFullNodes`.
+
+**Cost:** One field in each report. The check is greedy and ignores zones, so it can be wrong about a tight fit.

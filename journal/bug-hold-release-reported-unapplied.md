@@ -7,10 +7,10 @@ applied", and the held rows were then erased.
 
 **Cause.** The command line classified the error of every administration call as that of a read.
 
-**Fix.** A change of holds or purge settings that was sent and not refused exits with 4. Extending that to roles, nodes and shards was tried
-and undone: a revocation is documented to exit with 3 when it is stored but unconfirmed, and the commands on nodes and shards poll through
-that code. The manual says that those may have taken effect.
+**Fix.** A change of holds or purge settings that was sent and not refused exits with 4. Giving the calls on roles, nodes and shards the same
+error was tried and undone, because those commands poll through unavailability. They instead remember that a change was sent and not refused,
+and turn a final 1 or 3 into 4. That includes a revocation that is stored but unconfirmed, which was documented to exit with 3.
 
-**Test.** `TestChangeThatWasSentAndNotRefusedHasAnUnknownOutcome`.
+**Test.** `TestChangeThatWasSentAndNotRefusedHasAnUnknownOutcome`, `TestChangeOfRolesNodesOrShardsThatMayHaveTakenEffectHasAnUnknownOutcome`.
 
 **Cost.** Scripts that expect exit code 3 from these commands must also expect 4.

@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
 )
 
 // fleetPollInterval separates the checks of a command that waits for the cluster.
@@ -232,7 +233,8 @@ func (app *app) checkDecommission(ctx context.Context, fleet pb.FleetClient, nod
 	if err != nil {
 		return "", err
 	}
-	var replicaCount, pendingCount, unerasedCount, receiverCount int
+	var replicaCount, pendingCount, unerasedCount int
+	var receivers []*pb.NodeInfo
 	var blocker string
 	isReachable := map[uint32]bool{}
 	for _, node := range list.Nodes {
@@ -241,7 +243,7 @@ func (app *app) checkDecommission(ctx context.Context, fleet pb.FleetClient, nod
 		switch {
 		case !slices.Contains(nodeIDs, node.Id):
 			if isActive && node.IsReachable {
-				receiverCount++
+				receivers = append(receivers, node)
 			}
 		case isActive:
 			return "", fmt.Errorf("the decommission of node %d was cancelled", node.Id)
@@ -260,11 +262,11 @@ func (app *app) checkDecommission(ctx context.Context, fleet pb.FleetClient, nod
 	}
 	shards, err := callFleet(ctx, app, fleet.ListShards, &pb.ListShardsRequest{})
 	progress := fmt.Sprintf("%s left on %s.", formatCount(replicaCount, "replica"), formatCount(pendingCount, "node"))
-	return progress + describeBlockedShard(shards.GetShards(), nodeIDs, isReachable, receiverCount), err
+	return progress + describeBlockedShard(shards.GetShards(), nodeIDs, isReachable, receivers), err
 }
 
 // describeBlockedShard names a shard that cannot leave nodeIDs, if there is one.
-func describeBlockedShard(shards []*pb.ShardInfo, nodeIDs []uint32, isReachable map[uint32]bool, receiverCount int) string {
+func describeBlockedShard(shards []*pb.ShardInfo, nodeIDs []uint32, isReachable map[uint32]bool, receivers []*pb.NodeInfo) string {
 	for _, shard := range shards {
 		descriptor := shard.Route.Shard
 		voterIDs := listVoterIDs(descriptor)
@@ -272,11 +274,28 @@ func describeBlockedShard(shards []*pb.ShardInfo, nodeIDs []uint32, isReachable 
 		case !slices.ContainsFunc(voterIDs, func(id uint32) bool { return slices.Contains(nodeIDs, id) }):
 		case !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return isReachable[uint32(id.GetNode())] }):
 			return fmt.Sprintf(" Blocked: shard %d has no reachable majority among nodes %v.", descriptor.Id, voterIDs)
-		case receiverCount < len(voterIDs):
-			return fmt.Sprintf(" Blocked: shard %d needs %d active nodes, and %d are reachable.", descriptor.Id, len(voterIDs), receiverCount)
+		case len(receivers) < len(voterIDs):
+			return fmt.Sprintf(" Blocked: shard %d needs %d active nodes, and %d are reachable.", descriptor.Id, len(voterIDs), len(receivers))
+		case !placement.IsChanging(descriptor):
+			if fullIDs := listFullReceivers(shard, receivers); len(fullIDs) > 0 {
+				return fmt.Sprintf(" Blocked: shard %d does not fit on nodes %v; free space or add a node.", descriptor.Id, fullIDs)
+			}
 		}
 	}
 	return ""
+}
+
+// listFullReceivers returns the receivers without a replica of shard, unless one of them has the space for it.
+func listFullReceivers(shard *pb.ShardInfo, receivers []*pb.NodeInfo) (fullIDs []uint32) {
+	for _, node := range receivers {
+		if shard.Route.Shard.FindReplica(identity.NodeID(node.Id)) != nil {
+			continue
+		} else if node.DiskSpareBytes > shard.StoredBytes {
+			return nil
+		}
+		fullIDs = append(fullIDs, node.Id)
+	}
+	return fullIDs
 }
 
 func newNodeDestroyedCommand(app *app) *cobra.Command {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // startScriptedNode returns the address of a server that answers each call with the result of answer, or an empty message for nil.
@@ -88,4 +89,14 @@ func TestChangeOfRolesNodesOrShardsThatMayHaveTakenEffectHasAnUnknownOutcome(t *
 			runner.requireExit(test.expected, strings.Fields(command)...)
 		}
 	}
+}
+
+func TestBlockedDecommissionNamesTheFullNodes(t *testing.T) {
+	descriptor := &pb.ShardDescriptor{Id: 2, Replicas: []*pb.ReplicaDescriptor{{Id: uint64(identity.MakeReplicaID(1, 1))}}}
+	shards := []*pb.ShardInfo{{Route: &pb.Route{Shard: descriptor}, StoredBytes: 100}}
+	describe := func(spareBytes uint64) string {
+		return describeBlockedShard(shards, []uint32{1}, map[uint32]bool{1: true}, []*pb.NodeInfo{{Id: 2}, {Id: 3, DiskSpareBytes: spareBytes}})
+	}
+	require.Contains(t, describe(99), "shard 2 does not fit on nodes [2 3]")
+	require.Empty(t, describe(101))
 }

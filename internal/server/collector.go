@@ -120,6 +120,13 @@ func (server *Server) sampleNode() nodeSample {
 			sample.underReplicatedCount++
 		}
 	}
+	for _, missing := range node.Directory.ListMissingReplicas() {
+		sample.unverifiedCount++
+		leaderID := identity.NodeID(node.Directory.GetRoute(missing.GetShardID()).LeaderNodeId)
+		if leaderID == 0 || leaderID == ownID || !node.Liveness.IsLive(leaderID) {
+			sample.leaderlessCount++
+		}
+	}
 	return sample
 }
 

@@ -1,0 +1,22 @@
+# A destroyed node stayed a voter of a small cluster for good
+
+State: fixed
+
+**Found by:** a model tester of the operator's interfaces.
+
+**How it showed:** In a cluster of three, the runbook's steps for a lost disk left four voters, one of them destroyed. One more failure
+stopped every shard.
+
+**Cause:** The new node joined while the old one still counted as a member, so it was added instead of swapped in. No step only removed a
+voter.
+
+**Fix:** The planner removes a destroyed voter that no node is left to replace, through a joint configuration with an outgoing voter and no
+incoming one. Removing every such voter was rejected: a cluster of five would shrink to a quorum of two while it waits for machines. So a
+fifth voter goes only if another voter has its address, and three always remain. A cluster of four whose replacement has another address
+therefore keeps five voters, which costs no quorum, and `status` shows one as missing.
+
+**Test:** `TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded`, and `TestDestroyedVoterIsRemovedDuringFaults`, which also passed with
+600 seeds. The exhaustive check has no such configuration.
+
+**Cost:** One field in a peer message. A cluster of four that declares a disk destroyed commits on two of three disks until a new node
+joins.
