@@ -18,11 +18,11 @@ func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount
 	if len(wallTimes) > 2*wrongCount {
 		return median, true
 	}
-	// Of more agreeing clocks than may be wrong, one is right.
+	// Of more agreeing clocks than may be wrong, one is right. Two right clocks may be off in opposite directions.
 	for _, candidate := range [...]hlc.Timestamp{median, wallTimes[(len(wallTimes)-1)/2], wallTimes[len(wallTimes)/2]} {
 		agreeingCount := 0
 		for _, wallTime := range wallTimes {
-			if time.Duration(wallTime-candidate).Abs() <= maxOffset {
+			if time.Duration(wallTime-candidate).Abs() <= 2*maxOffset {
 				agreeingCount++
 			}
 		}

@@ -38,6 +38,9 @@ func TestRestartedNodeTakesThreeAgreeingClocks(t *testing.T) {
 			node.process.Kill()
 		}
 		restarted := startNode(world, 5, 5)
+		for node, offset := range map[*testNode]time.Duration{nodes[1]: -450 * time.Millisecond, nodes[2]: -400 * time.Millisecond, restarted: 450 * time.Millisecond} {
+			node.process.SetClockOffset(offset)
+		}
 		world.RunFor(time.Second)
 		require.True(t, restarted.options.Clock.HasReference())
 	})
