@@ -63,6 +63,8 @@ type importer struct {
 	// counts covers a prefix of the file's rows, all of which are done.
 	counts    importCounts
 	printTime time.Time
+	// undoneKey is that of the first imported row that was removed again, although its order against the purge is unknown.
+	undoneKey []byte
 	// sealedKey is that of the first row that a seal has refused.
 	sealedKey []byte
 	// failure is the first error that is not the file's.
@@ -136,12 +138,14 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 	if load.sendChunk(); load.failure == nil {
 		load.finishChunk()
 	}
-	if load.journal != nil && len(load.journal.chunks) > 0 {
-		// An interrupted import also leaves no purged row.
-		load.failure = cmp.Or(load.failure, load.refreshReceipts(context.WithoutCancel(ctx)))
-	}
+	isChecked := load.journal == nil || len(load.journal.chunks) == 0 || load.checkImportedRows(ctx)
 	doneCount := load.counts.getTotal()
 	switch {
+	case !isChecked:
+		return fmt.Errorf("%w; imported rows may have survived a purge that ran meanwhile: repeat those in 'tidemark purge list --since %d', "+
+			"and then run the command again", load.failure, load.purges.startTimestamp)
+	case load.undoneKey != nil:
+		return fmt.Errorf("%w; that purge ran during the import, and rows that were reported as done are removed, so do not skip them", load.failure)
 	case load.failure != nil && doneCount == 0:
 		return load.failure
 	case load.failure != nil:

@@ -129,7 +129,7 @@ func (load *importer) refreshReceipts(ctx context.Context) error {
 	if err := load.purges.listReceipts(ctx); err != nil {
 		return fmt.Errorf("list the purges since the export: %w", err)
 	}
-	return cmp.Or(load.removeOverlappedRows(ctx), load.purges.checkExpiry())
+	return cmp.Or(load.undoOverlappedRows(ctx), load.purges.checkExpiry())
 }
 
 // removePurgedRows returns the rows that no receipt excludes, and counts the others.

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -84,43 +82,4 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 		}
 	}
 	return rows, nil
-}
-
-// removeOverlappedRows deletes the rows that the import wrote between the cutoff and the commit of a newly listed
-// purge. The shard could not know of that purge yet, and the rule lets such rows survive it.
-func (load *importer) removeOverlappedRows(ctx context.Context) error {
-	purges := load.purges.concurrentPurges
-	if len(purges) == 0 {
-		return nil
-	}
-	var ambiguityError error
-	for _, chunk := range load.journal.chunks {
-		rows, err := load.journal.findOverlappedRows(chunk, purges)
-		if err != nil {
-			return err
-		}
-		var batch client.Batch
-		waitForResults := startCalls(rows, func(index int, done func(error)) {
-			batch.Reset()
-			batch.Delete(rows[index].Key)
-			batch.RequireTimestamp(rows[index].Key, rows[index].Timestamp)
-			load.cluster.WriteAsync(ctx, &batch, func(_ client.WriteResult, err error) { done(err) })
-		})
-		for index, err := range waitForResults() {
-			if errors.Is(err, client.ErrPreconditionFailed) {
-				continue // Another write has replaced the row.
-			} else if err != nil {
-				return fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(rows[index].Key), err)
-			}
-			if load.failure == nil { // The counts omit a failed chunk.
-				load.counts.ImportedCount--
-				load.counts.PurgedCount++
-			}
-			if load.purges.exportTimestamp == 0 && !load.flags.skipsPurged && ambiguityError == nil {
-				ambiguityError = load.purges.makeAmbiguityError(rows[index])
-			}
-		}
-	}
-	load.purges.concurrentPurges = nil
-	return ambiguityError
 }

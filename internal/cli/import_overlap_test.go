@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -31,13 +32,16 @@ func (runner commandRunner) fixCutoff(prefix string) string {
 	return fmt.Sprint(runJSON[map[string]any](runner, "delete-range", "--prefix", prefix, "--dry-run")["cutoff"])
 }
 
-func TestImportRemovesRowsWrittenBetweenACutoffAndItsCommit(t *testing.T) {
-	t.Parallel()
-	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
-	const rowCount = maxChunkRowCount + 10
-	rows, footer, _ := strings.Cut(readTestFile(t, runner.exportRows("a/", rowCount)), `{"tidemark_export_end"`)
-	cutoff := runner.fixCutoff("a/")
+// waitForFirstChunk waits until an import has overwritten all but ten rows of a/ after cutoff.
+func (runner commandRunner) waitForFirstChunk(cutoff string) {
+	require.Eventually(runner.t, func() bool {
+		return runJSON[map[string]any](runner, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--dry-run")["row_count"] == 10.0
+	}, 2*time.Minute, 50*time.Millisecond)
+}
 
+// startImport writes rows to an import, and waits for its first chunk. The returned function writes the rest of
+// the input, and waits for the command.
+func (runner commandRunner) startImport(rows, cutoff string) (finishImport func(rest string) commandResult) {
 	reader, writer := io.Pipe()
 	var stdout, stderr bytes.Buffer
 	exitCode := make(chan int, 1)
@@ -46,23 +50,64 @@ func TestImportRemovesRowsWrittenBetweenACutoffAndItsCommit(t *testing.T) {
 		_ = reader.Close()
 	}()
 	_, err := io.WriteString(writer, rows)
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		return runJSON[map[string]any](runner, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--dry-run")["row_count"] == 10.0
-	}, 2*time.Minute, 50*time.Millisecond, "the first chunk is not written")
+	require.NoError(runner.t, err)
+	runner.waitForFirstChunk(cutoff)
+	return func(rest string) commandResult {
+		_, err := io.WriteString(writer, rest)
+		require.NoError(runner.t, errors.Join(err, writer.Close()))
+		code := <-exitCode
+		return commandResult{code, stdout.String(), stderr.String()}
+	}
+}
+
+const footerStart = `{"tidemark_export_end"`
+
+func TestImportRemovesRowsWrittenBetweenACutoffAndItsCommit(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	const rowCount = maxChunkRowCount + 10
+	rows, footer, _ := strings.Cut(readTestFile(t, runner.exportRows("a/", rowCount)), footerStart)
+	cutoff := runner.fixCutoff("a/")
+	runner.requireExit(exitSuccess, "put", "a/00000", "overwritten")
+	finishImport := runner.startImport(rows, cutoff)
 	runner.requireExit(exitSuccess, "put", "a/00001", "edited")
 	runner.requireExit(exitSuccess, "put", "a/new", "sent")
 	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
-	_, err = io.WriteString(writer, `{"tidemark_export_end"`+footer)
+
+	result := finishImport(footerStart + footer)
+	require.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	remaining := runner.readRows("scan", "--prefix", "a/")
+	require.Equal(t, []string{"a/00000=overwritten", "a/00001=edited", "a/new=sent"}, remaining[:min(4, len(remaining))])
+	var counts importCounts
+	require.NoError(t, json.Unmarshal([]byte(result.stdout), &counts))
+	require.Equal(t, importCounts{ImportedCount: 1, PurgedCount: rowCount - 1}, counts)
+}
+
+func TestImportDoesNotOfferToSkipRowsThatItRemoved(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	rows := makeImportLines("a/", maxChunkRowCount+10)
+	runner.requireExit(exitSuccess, "import", writeTestFile(t, rows))
+	first, rest, _ := strings.Cut(rows, "\n")
+	reader, writer := io.Pipe()
+	var stderr bytes.Buffer
+	exitCode := make(chan int, 1)
+	go func() {
+		exitCode <- Run(append([]string{"import", "-", "--overwrite"}, runner.globalArguments...), reader, io.Discard, &stderr)
+		_ = reader.Close()
+	}()
+	_, err := io.WriteString(writer, first+"\n")
 	require.NoError(t, err)
+	cutoff := runner.fixCutoff("a/") // It follows the start of the import, and precedes its writes.
+	_, err = io.WriteString(writer, rest)
+	require.NoError(t, err)
+	runner.waitForFirstChunk(cutoff)
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
 	require.NoError(t, writer.Close())
 
-	require.Equal(t, exitSuccess, <-exitCode, stderr.String())
-	remaining := runner.readRows("scan", "--prefix", "a/")
-	require.Equal(t, []string{"a/00001=edited", "a/new=sent"}, remaining[:min(3, len(remaining))])
-	var counts importCounts
-	require.NoError(t, json.Unmarshal(stdout.Bytes(), &counts))
-	require.Equal(t, importCounts{ImportedCount: 1, PurgedCount: rowCount - 1}, counts)
+	require.Equal(t, exitInvalidInput, <-exitCode, &stderr)
+	require.Contains(t, stderr.String(), "do not skip them")
+	require.NotContains(t, stderr.String(), "--skip-rows")
 }
 
 func TestImportRestoresNoDeletedRow(t *testing.T) {

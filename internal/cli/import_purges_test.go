@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
@@ -18,11 +19,17 @@ import (
 type fakeReceiptService struct {
 	pb.PurgesClient
 	published, unpublished []*pb.Purge
-	expiredThrough         hlc.Timestamp
+	// failureCount is the number of calls that still fail.
+	failureCount   int
+	expiredThrough hlc.Timestamp
 }
 
 func (service *fakeReceiptService) ListPurges(_ context.Context, request *pb.ListPurgesRequest,
 	_ ...grpc.CallOption) (*pb.ListPurgesResponse, error) {
+	if service.failureCount > 0 {
+		service.failureCount--
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no quorum")
+	}
 	if request.WaitForReceipts {
 		service.published, service.unpublished = append(service.published, service.unpublished...), nil
 	}
@@ -56,4 +63,17 @@ func TestImportStopsIfReceiptsExpireWhileItRuns(t *testing.T) {
 	require.NoError(t, load.refreshReceipts(t.Context()))
 	service.expiredThrough = exportTimestamp.Add(time.Minute)
 	require.ErrorContains(t, load.refreshReceipts(t.Context()), "receipts have expired")
+}
+
+func TestImportWaitsThroughAnOutageToCheckItsRows(t *testing.T) {
+	service, command := &fakeReceiptService{failureCount: 1}, &app{timeout: time.Minute, stderr: io.Discard}
+	load := &importer{app: command, purges: purgeFilter{app: command, purges: service, span: &keyspan.Span{}}}
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.NoError(t, load.failure)
+
+	service.failureCount = 1
+	interrupted, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.False(t, load.checkImportedRows(interrupted))
+	require.ErrorContains(t, load.failure, "no quorum")
 }

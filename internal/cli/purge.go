@@ -283,7 +283,10 @@ func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row,
 	}
 	for _, span := range purge.Spans {
 		for row, err := range cluster.Scan(ctx, toClientSpan(span.GetKeySpan()), client.ScanOptions{Limit: 1}).All() {
-			return &row, err
+			if err != nil {
+				return nil, err
+			}
+			return &row, nil
 		}
 	}
 	return nil, nil
