@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Entries describe the code
-at the time of the decision, and a later entry can replace an earlier one. The [manual](../README.md#manual) describes the current product.
+at the time of the decision, and a later entry can replace an earlier one. [Each bug](#bugs) has an entry too. The [manual](../README.md#manual) describes the current product.
 
 ## Range deletes and cutoffs
 
@@ -24,6 +24,7 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Deduplication results and tombstones in memory](sealed-results.md)
 - [Erasure that rewrites only garbage](selective-erasure.md)
 - [Seals](seals.md)
+- [Fences against delayed changes](fences.md)
 
 ## Replication and elections
 
@@ -124,3 +125,190 @@ at the time of the decision, and a later entry can replace an earlier one. The [
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
 - [Release 0.1.0 on many machines](fleet-of-0.1.0.md)
+
+## Bugs
+
+| Bug | State |
+|---|---|
+| [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
+| [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | open |
+| [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
+| [A voter that a given-up move had erased is not rebuilt](bug-given-up-move-erased-voter.md) | open |
+| [Import restores rows whose deletion left no receipt in the cluster](bug-import-restores-deleted-rows.md) | open |
+| [A shard stays in the joint configuration of a finished move, and recover does not help](bug-joint-configuration-stall.md) | open |
+| [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | open |
+| [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | open |
+| [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
+| [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | open |
+| [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | open |
+| [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
+| [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
+| [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
+| [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
+| [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | open |
+| [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | open |
+| [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | open |
+| [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | open |
+| [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | open |
+| [A restarted node that missed a split cannot vote for the child](bug-skipped-split-unproven.md) | open |
+| [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
+| [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | open |
+| [A replica cannot be moved or rebuilt from a leader whose disk is completely full](bug-snapshot-needs-disk-space.md) | open |
+| [A process crash just after a split's manifest record makes the child Unproven](bug-split-crash-unproven.md) | open |
+| [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
+| [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | open |
+| [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | open |
+| [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
+| [A replica that release 0.1.0 moved away is erased without its logged split](bug-upgraded-split-erased.md) | open |
+| [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
+| [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
+| [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
+| [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
+| [A failed purge with a seal left its spans sealed and its rows in place](bug-known-partial-seal.md) | partly fixed |
+| [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
+| [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
+| [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
+| [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | partly fixed |
+| [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
+| [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | unfixable |
+| [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
+| [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
+| [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
+| [One dead node and two reboots stop a shard, although four nodes run](bug-known-two-reboots.md) | unfixable |
+| [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | unfixable |
+| [A receipt stays erased while a restored disk that never reported holds the rows](bug-unreported-restored-disk.md) | unfixable |
+| [An abandoned purge with a seal removed the rows written since](bug-abandoned-sealed-purge.md) | fixed |
+| [No alert preceded the expiry of an authority](bug-authority-expiry-metric.md) | fixed |
+| [A blocked standard error stopped the node](bug-blocked-standard-error.md) | fixed |
+| [A hold or administration call took effect after its caller's revocation](bug-call-after-revocation.md) | fixed |
+| [Close did not end calls on holds, seals and receipts](bug-calls-after-close.md) | fixed |
+| [Reads that reached their deadline leaked the response budget](bug-cancelled-read-leak.md) | fixed |
+| [The default `--memory` ignored `memory.high`](bug-cgroup-memory-high.md) | fixed |
+| [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
+| [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
+| [A long round trip gave no clock reference](bug-clock-round-trip.md) | fixed |
+| [The console shows old, missing or wrong information](bug-console-false-reports.md) | fixed |
+| [A corrupt replica is never rebuilt on a disk that cannot hold it twice](bug-corrupt-rebuild-space.md) | fixed |
+| [`debug` commands failed on a read-only mount](bug-debug-read-only-mount.md) | fixed |
+| [`debug table` passed corrupt filter blocks](bug-debug-table-filters.md) | fixed |
+| [A decommission is accepted although the only spare node has no space](bug-decommission-ignores-full.md) | fixed |
+| [`node decommission` succeeds while an unreachable node holds rows](bug-decommission-returns-unerased.md) | fixed |
+| [An abandoned decommission started after its cancellation](bug-delayed-decommission.md) | fixed |
+| [An abandoned drain, move or transfer undid a later one](bug-delayed-drain-cancel.md) | fixed |
+| [A delayed creation restored a released hold](bug-delayed-hold-create.md) | fixed |
+| [A delayed release removed a later legal hold](bug-delayed-hold-release.md) | fixed |
+| [A delayed report makes a healthy node count as a restored disk](bug-delayed-report-regression.md) | fixed |
+| [An abandoned assignment restored a revoked user](bug-delayed-role-assign.md) | fixed |
+| [An abandoned change of the purge settings undid a later one](bug-delayed-settings-change.md) | fixed |
+| [A refused change of seals or holds had been applied](bug-denied-seal-applied.md) | fixed |
+| [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
+| [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
+| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
+| [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
+| [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
+| [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
+| [A node with two empty volumes recorded no loss](bug-empty-volumes-undetected.md) | fixed |
+| [The time of erasure ignores a restored disk](bug-erased-timestamp-restored.md) | fixed |
+| [A damaged table removes the erasure lag, and ends its alert](bug-erasure-alert-absent.md) | fixed |
+| [The time of erasure moves past the deadline after an outage](bug-erasure-time-regression.md) | fixed |
+| [An export to a closed pipe kept its hold](bug-export-closed-pipe.md) | fixed |
+| [A failed resume corrupted a running export](bug-export-concurrent-resume.md) | fixed |
+| [An export lost its hold with its one endpoint](bug-export-hold-one-endpoint.md) | fixed |
+| [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
+| [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
+| [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
+| [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
+| [A large Go batch got a late cutoff](bug-go-late-cutoff.md) | fixed |
+| [A gRPC purge at a paused node got a late cutoff](bug-grpc-paused-cutoff.md) | fixed |
+| [A queued gRPC purge got a late cutoff](bug-grpc-queued-cutoff.md) | fixed |
+| [The claim of a named purge expires before its receipt](bug-held-claim-expired.md) | fixed |
+| [A flush of a held shard lowers the watermark of every key](bug-held-flush-regression.md) | fixed |
+| [A hold loses the receipt and name of a purge whose shard was ahead of the directory](bug-held-name-expired.md) | fixed |
+| [After the history is raised, no shard evicts the stored results of writes](bug-history-raise-results.md) | fixed |
+| [A hold that was refused at the size limit stayed pending](bug-hold-limit-pending.md) | fixed |
+| [One tenant's holds blocked every export and legal hold](bug-hold-quota-exhaustion.md) | fixed |
+| [Any user could starve holds, exports and revocations](bug-hold-release-contention.md) | fixed |
+| [hold release ended a hold after it had reported a failure](bug-hold-release-reported-unapplied.md) | fixed |
+| [Holds let a tenant create shards without limit](bug-hold-shard-count.md) | fixed |
+| [Commands used HTTPS_PROXY](bug-https-proxy.md) | fixed |
+| [An export of an idle span was misdated](bug-idle-export-timestamp.md) | fixed |
+| [The recipe for a consistent export could read the past](bug-idle-read-timestamp.md) | fixed |
+| [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
+| [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
+| [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
+| [Undoing an import's write deleted a live row](bug-import-overwrite-deletes-live.md) | fixed |
+| [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
+| [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
+| [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
+| [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
+| [A paused node that resumed after its copy had served lost a write](bug-known-duplicate-directory.md) | fixed |
+| [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
+| [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
+| [On a small disk, puts are refused before the disk alert fires](bug-late-disk-alert.md) | fixed |
+| [A search of purges read far more receipts than its page holds](bug-list-purges-memory.md) | fixed |
+| [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
+| [Two wrong clocks moved the timestamps ahead for good](bug-minority-clocks.md) | fixed |
+| [A three-node cluster with one node down stops serving when a second restarts](bug-missing-clock-reference.md) | fixed |
+| [A running node did not notice that its tables were gone](bug-missing-table-undetected.md) | fixed |
+| [The Go client lost a shard whose replicas had all moved](bug-moved-shard-route.md) | fixed |
+| [The rerun of a named batch was refused after a tie](bug-named-rerun-tie.md) | fixed |
+| [Nodes did not find each other after every address changed](bug-new-addresses-start-order.md) | fixed |
+| [An isolated endpoint failed every purge of the Node.js example](bug-node-isolated-endpoint.md) | fixed |
+| [The Node.js example fixed its cutoff seconds late](bug-node-late-cutoff.md) | fixed |
+| [The Node.js example wrote to another cluster](bug-node-other-cluster.md) | fixed |
+| [The Node.js example decoded string keys as base64](bug-node-string-bounds.md) | fixed |
+| [A limit of 1,024 open files ends the cluster](bug-open-file-limit.md) | fixed |
+| [Overdue log segments are released one at a time](bug-overdue-segments-released-singly.md) | fixed |
+| [An abandoned transfer logs an entry that no follower can receive](bug-oversized-log-entry.md) | fixed |
+| [A deposed leader kept an overwritten Rejoin](bug-overwritten-rejoin-retained.md) | fixed |
+| [Connections without a certificate made a TLS node exit](bug-peer-prefix-descriptors.md) | fixed |
+| [A pending sequence applied again with another ID timestamp](bug-pending-sequence-reuse.md) | fixed |
+| [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
+| [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
+| [The Go client sent holds and seals to another cluster](bug-purge-calls-other-cluster.md) | fixed |
+| [A purge name in the form of a purge ID reported the erasure of another purge](bug-purge-name-read-as-id.md) | fixed |
+| [purge wait gave up if it started during an outage](bug-purge-wait-outage.md) | fixed |
+| [Bad Python arguments raised foreign errors](bug-python-foreign-errors.md) | fixed |
+| [A Python purge of many spans got a late cutoff](bug-python-late-cutoff.md) | fixed |
+| [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
+| [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
+| [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](bug-recover-replica-diverges.md) | fixed |
+| [A returning replica overwrote a recovered shard with its snapshot](bug-recover-snapshot-overwrite.md) | fixed |
+| [Nodes kept the directory's records that a recovery had given up](bug-recover-stale-roles.md) | fixed |
+| [Two refused drains left the node draining](bug-refused-drain-applied.md) | fixed |
+| [A refused purge kept its name and cutoff](bug-refused-name-claim.md) | fixed |
+| [A refused purge had sealed its spans](bug-refused-purge-seals.md) | fixed |
+| [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
+| [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
+| [An escaped path skipped the role check, and monitors could list nodes](bug-role-level-mismatch.md) | fixed |
+| [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
+| [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
+| [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
+| [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
+| [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
+| [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
+| [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
+| [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
+| [A file of split keys with spaces was refused](bug-split-keys-trailing-space.md) | fixed |
+| [A deposed directory leader listed old holds](bug-stale-hold-list.md) | fixed |
+| [After earlier link faults have healed, one cut link aborts every cross-shard write](bug-stale-relay-bypass.md) | fixed |
+| [A leader whose tables volume stalls keeps its leaderships](bug-stalled-tables.md) | fixed |
+| [Status left the directory out of its verdict](bug-status-ignores-directory.md) | fixed |
+| [A purge on a stream without credit got a late cutoff](bug-stream-credit-cutoff.md) | fixed |
+| [A repair never ended if its target's disk filled or stalled](bug-stuck-learner.md) | fixed |
+| [A tenant could not import a file without a header](bug-tenant-import-denied.md) | fixed |
+| [Status asked for nodes that were running instead of naming their loss](bug-three-manifests-status.md) | fixed |
+| [A quoted tuple element merged keys that are not UTF-8](bug-tuple-invalid-text.md) | fixed |
+| [Large unary requests were buffered without limit](bug-unary-receive-memory.md) | fixed |
+| [Unknown protobuf fields bypassed the write limits](bug-unknown-field-amplification.md) | fixed |
+| [An acknowledged purge is reported as not committed](bug-unpublished-receipt-denied.md) | fixed |
+| [Unread responses outside KeyValue had no budget](bug-unread-version-pages.md) | fixed |
+| [An export of release 0.1.0 could not be resumed](bug-upgrade-export-resume.md) | fixed |
+| [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |
+| [An estimate that found a corrupt block started no rebuild](bug-usage-unreported-corruption.md) | fixed |
+| [Abandoned version scans blocked all purges for minutes](bug-version-scan-backlog.md) | fixed |
+| [Nested holds stop the cluster's watermark](bug-watermark-limit-stall.md) | fixed |
+| [A scan with written_after pays for point-deleted rows every time](bug-written-after-latency.md) | fixed |
+| [A zero timestamp dropped its precondition](bug-zero-timestamp-precondition.md) | fixed |
+| [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
+| [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](bug-returned-cutoff-refused.md) | refuted |
