@@ -151,8 +151,9 @@ func TestPointDeletesLeaveSpaceForRangeDeletes(t *testing.T) {
 			require.Equal(t, "value", cluster.get("first"))
 			cluster.sendToLeader(cluster.makeRangeDelete(keyspan.Span{Start: []byte("row")}))
 			cluster.restartWithHistory(time.Second)
-			cluster.waitUntil("puts are accepted", time.Minute, func() bool { return cluster.getPutRefusal() == "" })
-			cluster.waitUntil("the deletes free their space", time.Minute, func() bool { return cluster.getMaxFileBytes(".table") < 1<<20 })
+			cluster.world.RunFor(time.Minute)
+			require.Empty(t, cluster.getPutRefusal())
+			require.Less(t, cluster.getMaxFileBytes(".table"), 1<<20)
 		})
 	}
 }

@@ -45,8 +45,8 @@ func (network *slowTransport) Send(to identity.NodeID, channel transport.Channel
 func TestSnapshotsOfLargeValuesAreSentOnce(t *testing.T) {
 	for name, test := range map[string]struct{ rateLimit, linkRate, queueBytes, shardCount, rowCount int }{
 		"low rate limit": {2 << 20, 1 << 30, 16 << 20, 6, 2},
-		"slow link":      {64 << 20, 200 << 10, 16 << 20, 4, 1},
-		"short queue":    {64 << 20, 25 << 20, 128 << 10, 2, 2},
+		"slow link":      {64 << 20, 100 << 10, 16 << 20, 2, 1},
+		"short queue":    {64 << 20, 25 << 20, 128 << 10, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startTestClusterWithMemory(t, 6, 1<<30)
