@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,6 +70,7 @@ type Engine struct {
 	manifest   *manifest.Manifest
 	tables     *table.Store
 	files      fileSet
+	kept       keptFiles
 	scanBudget *membudget.Budget
 	// tableSalt makes the IDs of new tables differ from those of every earlier Open.
 	tableSalt uint64
@@ -152,32 +152,11 @@ func Open(options Options) (*Engine, []Recovered, error) {
 			identity.ShardID(record.ShardId), identity.ReplicaID(record.ReplicaId), getRecordSpan(record), record.Metadata, tree, err,
 		})
 	}
+	engine.pinKeptFiles()
 	if err := engine.removeObsoleteFiles(); err != nil {
 		return nil, nil, errors.Join(err, engine.Close())
 	}
 	return engine, recovered, nil
-}
-
-// RemoveFiles durably empties the directory of an engine that is not open. The manifest goes last,
-// so that Open reports the same damage after a crash.
-func RemoveFiles(options Options) error {
-	names, err := options.FS.List(options.Directory)
-	if err != nil {
-		return err
-	}
-	for _, isManifest := range []bool{false, true} {
-		for _, name := range names {
-			if _, isTable := table.ParseFileName(name); isManifest && name == manifest.FileName || !isManifest && isTable {
-				if err := options.FS.Remove(filepath.Join(options.Directory, name)); err != nil {
-					return err
-				}
-			}
-		}
-		if err := options.FS.SyncDirectory(options.Directory); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // ReopenTree replaces the shard's tree with one at its last checkpoint, whose metadata it returns.
@@ -200,7 +179,8 @@ func (engine *Engine) listFiles() error {
 			engine.files.addRecoveredFile(number, 0)
 		}
 	}
-	if (engine.options.MustExist || len(engine.files.files) > 0) && !slices.Contains(names, manifest.FileName) {
+	engine.kept.isPresent.Store(slices.Contains(names, damagedManifestName))
+	if (engine.options.MustExist || len(engine.files.files) > 0 && !engine.HasKeptFiles()) && !slices.Contains(names, manifest.FileName) {
 		return fmt.Errorf("%w: directory %s has no %s", ErrCorruption, engine.options.Directory, manifest.FileName)
 	}
 	return nil
@@ -348,6 +328,9 @@ func (engine *Engine) GetErasedThrough() hlc.Timestamp {
 func (engine *Engine) AddWatermarks(builder *watermark.Builder) {
 	engine.manifest.AddWatermarks(builder)
 	engine.files.addWatermarks(builder)
+	if engine.HasKeptFiles() {
+		builder.AddSpan(keyspan.Span{}, 0)
+	}
 }
 
 // Reclaim removes obsolete tables, and rewrites the manifest if its superseded checkpoints are

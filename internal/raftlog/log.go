@@ -160,6 +160,17 @@ func (log *Log) getOrCreateGroup(key GroupKey) *Group {
 	return group
 }
 
+// FindUnusableGroup returns the first group that is not yet open, and for which isUsable returns false.
+// baseIndex precedes the group's first entry. It changes nothing.
+func (log *Log) FindUnusableGroup(isUsable func(key GroupKey, baseIndex uint64) bool) (_ GroupKey, isFound bool) {
+	for _, group := range log.groups {
+		if !group.isOpened && !isUsable(group.key, group.baseIndex) {
+			return group.key, true
+		}
+	}
+	return GroupKey{}, false
+}
+
 // FinishRecovery removes the groups that were not opened, and returns their keys.
 // The log starts no write before this call.
 func (log *Log) FinishRecovery() []GroupKey {

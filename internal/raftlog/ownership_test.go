@@ -15,12 +15,12 @@ import (
 )
 
 // installUnownedSegment returns a function that opens a log of format version 1 as the given node.
-func installUnownedSegment(t *testing.T) func(node identity.NodeID, isRequired bool) error {
+func installUnownedSegment(t *testing.T) (*harness, func(node identity.NodeID, isRequired bool) error) {
 	data, err := os.ReadFile(filepath.Join("testdata", "v1", goldenName))
 	require.NoError(t, err)
 	harness := newHarness(t, 1)
 	installFile(t, harness.disk, testDirectory+"/"+goldenName, data)
-	return func(node identity.NodeID, isRequired bool) error {
+	return harness, func(node identity.NodeID, isRequired bool) error {
 		process := harness.world.StartProcess()
 		defer process.Kill()
 		_, err := Open(Options{
@@ -32,14 +32,15 @@ func installUnownedSegment(t *testing.T) func(node identity.NodeID, isRequired b
 }
 
 func TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade(t *testing.T) {
-	openLog := installUnownedSegment(t)
+	_, openLog := installUnownedSegment(t)
 	require.ErrorContains(t, openLog(7, true), "names no owner")
 	require.NoError(t, openLog(7, false))
 	require.NoError(t, openLog(7, true), "the new segment continues the old one")
 }
 
 func TestUpgradeRefusesASegmentOfAnotherNode(t *testing.T) {
-	assert.Error(knownbug.ExpectFailure(t, "known-foreign-file"), installUnownedSegment(t)(8, false))
+	_, openLog := installUnownedSegment(t)
+	assert.Error(knownbug.ExpectFailure(t, "known-foreign-file"), openLog(8, false))
 }
 
 func TestWitnessOfAnotherBootIsEmpty(t *testing.T) {

@@ -34,6 +34,7 @@ func (log *Log) recoverFiles() error {
 	if err != nil {
 		return err
 	}
+	log.dropUnprovenPrefix(summary)
 	if err := log.checkOwners(summary); err != nil {
 		return err
 	}
@@ -56,6 +57,9 @@ func (log *Log) recoverFiles() error {
 	}
 	// The new segment makes the new lineage, and the IsVerified flags that checkWitness cleared, durable.
 	log.lastSequence = summary.getLastSequence()
+	if len(summary.Segments) == 0 && log.options.Witness != nil { // The witness then reveals a return of the replaced log.
+		_, log.lastSequence = log.options.Witness.Load()
+	}
 	first := log.startSegment(nextNumber, nil)
 	log.padBatch(first)
 	if _, err := log.writeBatch(first); err != nil {
@@ -96,6 +100,21 @@ func (log *Log) getOrAddSegment(number uint64) *segment {
 	return log.getSegment(number)
 }
 
+// dropUnprovenPrefix treats the whole log as corrupt if the damage precedes every segment that names an owner.
+// Nothing then proves that the valid prefix is this node's.
+func (log *Log) dropUnprovenPrefix(summary *Summary) {
+	isOwned := func(segment SegmentSummary) bool { return segment.Owner != identity.Owner{} }
+	if summary.Corruption == nil || !log.options.Ownership.IsRequired || slices.ContainsFunc(summary.Segments, isOwned) {
+		return
+	}
+	// Appended names are removed first, so a crash cannot leave the prefix without the damage.
+	for _, segment := range summary.Segments {
+		summary.obsoleteNames = append(summary.obsoleteNames, formatFileName(segment.Number, segmentSuffix))
+	}
+	summary.Segments, log.segments, log.groups, log.replayedRemovals = nil, nil, nil, nil
+	clear(log.groupsByKey)
+}
+
 // checkOwners refuses a segment of another node. Segments of an earlier release can only precede those that name the owner.
 func (log *Log) checkOwners(summary *Summary) error {
 	hasOwnedSegment := false
@@ -103,7 +122,7 @@ func (log *Log) checkOwners(summary *Summary) error {
 		ownership := log.options.Ownership
 		ownership.IsRequired = hasOwnedSegment || ownership.IsRequired && index == len(summary.Segments)-1
 		if err := ownership.CheckOwner(segment.Owner); err != nil {
-			return fmt.Errorf("refuse %s: %w", formatFileName(segment.Number, segmentSuffix), err)
+			return fmt.Errorf("refuse %s: %w; restore the node's own segments, or replace the volume", formatFileName(segment.Number, segmentSuffix), err)
 		}
 		hasOwnedSegment = segment.Owner != identity.Owner{}
 	}

@@ -215,7 +215,7 @@ func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerificat
 			respond(&pb.ReplicaDigest{Error: failure})
 			return
 		}
-		view, hasPeers := machine.GetTree().AcquireView(), len(machine.GetState().Descriptor.Replicas) > 1
+		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(server.identity.Load().NodeID)
 		server.executor.Submit(env.TaskInspect, func() {
 			defer view.Release()
 			digest, resumeKey, err := machine.ComputeDigestPage(span, readTimestamp, digestPageBytes)

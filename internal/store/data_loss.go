@@ -177,26 +177,27 @@ func (store *Store) saveLossRecord() {
 	})
 }
 
-// openEngine opens the tables. If their manifest is corrupt or missing it discards them, and the node's
-// replicas are created again by snapshots.
+// openEngine opens the tables. If their manifest is corrupt or missing the node's replicas are created again
+// by snapshots, and the old tables stay until that is done.
 func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Recovered, err error) {
 	options := store.options
+	store.volumes = &volumeFS{FS: options.FS, ownerFileName: options.getOwnerFileName()}
 	engineOptions := lsm.Options{
 		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized,
-		FS: reservingFS{options.FS, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
+		FS: reservingFS{store.volumes, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {
 		return recovered, err
 	}
-	if hasPeers, peerErr := options.HasPeers(); peerErr != nil || !hasPeers {
-		return nil, errors.Join(fmt.Errorf("%w; node %d keeps its files, because it knows no peer to copy one of its shards from", err, options.NodeID), peerErr)
+	if err := options.checkDiscard(err); err != nil {
+		return nil, err
 	}
 	if err := store.recordNodeLoss(err); err != nil {
 		return nil, err
 	}
-	if err := lsm.RemoveFiles(engineOptions); err != nil {
+	if err := lsm.KeepFiles(engineOptions); err != nil {
 		return nil, err
 	}
 	engineOptions.MustExist = false

@@ -30,7 +30,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 		return nil, err
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
-	local.replica, local.corruption, local.needsCompaction = opened, nil, true
+	local.replica, local.corruption, local.keptLog, local.needsCompaction = opened, nil, nil, true
 	return local, nil
 }
 
@@ -152,14 +152,22 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	store.stopUntilSnapshot(failed, err)
 }
 
-// stopUntilSnapshot discards the log of a replica whose tables cannot be used because of cause.
+// stopUntilSnapshot discards the log of a replica whose tables cannot be used because of cause. The only
+// voter keeps it: no snapshot can replace its entries, and a restart may find the tables readable again.
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.peers = cause, failed.GetState().Descriptor.Replicas
+	if errors.Is(cause, lsm.ErrCorruption) && !failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
+		local.keptLog = failed.GetLogGroup()
+	}
 	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
 	store.stopReplica(local, func() {
 		store.recordShardLoss(local.id, func() {
-			failed.GetLogGroup().Remove()
+			if local.keptLog == nil {
+				failed.GetLogGroup().Remove()
+			} else {
+				local.keptLog.Truncate(failed.GetCheckpointState().AppliedIndex)
+			}
 			// A crash must not join the snapshot with a log and a commit index that a recovery gave up.
 			store.log.Sync(func() { local.isBusy = false })
 		})

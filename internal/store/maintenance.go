@@ -26,7 +26,7 @@ type maintenanceState struct {
 	sweepCount                                          uint64
 	compactions                                         compactionState
 	scrub                                               scrubState
-	isReclaiming                                        bool
+	isReclaiming, isRemovingKeptFiles                   bool
 	isDiskFull, refusesPointDeletes                     bool
 	diskUsage                                           env.DiskUsage
 	// deleteAllowanceEnd is the sum of flushed and buffered bytes up to which a node that is short of space accepts point deletes.
@@ -76,6 +76,9 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	store.measureGarbage()
 	store.startScrub(now)
 	store.requestRepairs()
+	if store.engine.HasKeptFiles() && store.hasEveryReplica() {
+		store.removeKeptFiles()
+	}
 	store.startSnapshots()
 }
 
@@ -204,9 +207,15 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
 	now, writtenBytes := store.options.Loop.GetMonotonicTime(), store.log.GetStats().WrittenBytes
 	mayRewrite := logBytes > store.options.Budgets.LogBytes && writtenBytes >= store.maintenance.nextRewriteBytes
+	rewriteGroup := func(group *raftlog.Group) {
+		group.Rewrite()
+		store.maintenance.nextRewriteBytes = max(store.maintenance.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
+	}
 	for _, pin := range pins {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
-		switch {
+		switch local := store.shardsByID[pin.Key.ShardID]; {
+		case mayRewrite && local != nil && local.keptLog != nil && !local.isBusy:
+			rewriteGroup(local.keptLog)
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
 		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
@@ -218,8 +227,7 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 			} else if mayRewrite && checkpointIndex == commitIndex {
 				// A shard without a quorum would otherwise pin the segment for as long as others write.
 				group.Truncate(checkpointIndex)
-				group.Rewrite()
-				store.maintenance.nextRewriteBytes = max(store.maintenance.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
+				rewriteGroup(group)
 			}
 		case !waitsForFollowers || pinning.GetReplicatedIndex() >= pin.LastIndex:
 			pinning.GetLogGroup().Truncate(pin.LastIndex)

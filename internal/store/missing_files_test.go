@@ -4,10 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestScrubFindsATableThatWasRemovedOrReplaced(t *testing.T) {
@@ -45,17 +42,42 @@ func TestRunningNodeWritesARemovedManifestAgain(t *testing.T) {
 func TestTablesSurviveTheLossOfEveryManifest(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	cluster.fillShard()
+	cluster.world.RunFor(time.Second)
+	manifests := map[*testNode][]byte{}
 	for _, node := range cluster.nodes {
 		node.kill()
+		manifests[node] = node.fileSystem.ReadFile(testManifestPath)
 		removeFiles("MANIFEST")(node)
 	}
-	countTables := func() (count int) {
+	for range 2 {
+		cluster.startNodes()
+		cluster.world.RunFor(5 * time.Second)
 		for _, node := range cluster.nodes {
-			count += len(node.listFiles(".table"))
+			require.Zero(t, node.store.engine.GetErasedThrough(), "the kept tables may hold any version")
+			node.kill()
 		}
-		return count
 	}
-	require.Positive(t, countTables())
+	for _, node := range cluster.nodes {
+		node.writeFile(t, testManifestPath, manifests[node])
+	}
 	cluster.startNodes()
-	assert.Positive(knownbug.ExpectFailure(t, "sole-node-manifest"), countTables())
+	cluster.recoverShard()
+	require.NotEmpty(t, cluster.get("row000"))
+}
+
+func TestTablesOfALostManifestAreRemovedAfterTheRepair(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.fillShard()
+	node := cluster.listFollowers()[0]
+	node.kill()
+	oldPaths := append(node.listFiles(".table"), testManifestPath+".damaged")
+	corruptFiles("MANIFEST")(node)
+	cluster.startNode(node)
+	require.Subset(t, node.fileSystem.ListFiles(), oldPaths)
+	cluster.put("second", "value")
+	cluster.waitUntil("the removal", 10*time.Second, func() bool { return !node.store.engine.HasKeptFiles() })
+	require.True(t, node.isVerified())
+	for _, path := range oldPaths {
+		require.NotContains(t, node.fileSystem.ListFiles(), path)
+	}
 }

@@ -18,13 +18,17 @@ import (
 // log's last segment name that owner too.
 const ownerFilePrefix = "OWNER-"
 
-// ErrMissingVolume matches the error of Open for an initialized node whose tables or log are absent. No file has changed.
+// ErrMissingVolume matches the error of Open for an initialized node whose tables or log are absent, and that of
+// a file operation on a volume that was detached later. No file has changed.
 var ErrMissingVolume = errors.New("a volume is missing")
 
+func (options *Options) getOwnerFileName() string {
+	return fmt.Sprintf("%scluster-%d-node-%d", ownerFilePrefix, options.ClusterID, options.NodeID)
+}
+
 func (options *Options) listOwnerPaths() (paths []string) {
-	name := fmt.Sprintf("%scluster-%d-node-%d", ownerFilePrefix, options.ClusterID, options.NodeID)
 	for _, directory := range []string{tableDirectoryName, logDirectoryName} {
-		paths = append(paths, filepath.Join(options.DataDirectory, directory, name))
+		paths = append(paths, filepath.Join(options.DataDirectory, directory, options.getOwnerFileName()))
 	}
 	return paths
 }
@@ -37,7 +41,8 @@ func isStorageFile(name string) bool {
 // checkStorageDirectories refuses a directory of another node, and an empty one in place of the node's own. It changes nothing.
 // unmarkedPaths are the owner files that are missing or empty.
 func (options *Options) checkStorageDirectories() (ownership identity.Ownership, unmarkedPaths []string, _ error) {
-	paths, foundCount := options.listOwnerPaths(), 0
+	paths := options.listOwnerPaths()
+	var hasOwnedData, hasUnownedData bool
 	for _, path := range paths {
 		directory, expectedName := filepath.Dir(path), filepath.Base(path)
 		names, err := options.FS.List(directory)
@@ -50,12 +55,15 @@ func (options *Options) checkStorageDirectories() (ownership identity.Ownership,
 			}
 		}
 		var size int64
-		if slices.Contains(names, expectedName) {
-			foundCount++
+		switch hasData := slices.ContainsFunc(names, isStorageFile); {
+		case slices.Contains(names, expectedName):
+			hasOwnedData = hasOwnedData || hasData
 			if size, err = getFileSize(options.FS, path); err != nil {
 				return ownership, nil, err
 			}
-		} else if options.IsInitialized && !slices.ContainsFunc(names, isStorageFile) { // Release 0.1.0 wrote no owner file.
+		case hasData: // Release 0.1.0 wrote no owner file.
+			hasUnownedData = true
+		case options.IsInitialized:
 			return ownership, nil, fmt.Errorf("%w: directory %s has none of this node's files. Mount its volume and start again. "+
 				"If the volume is lost for good, create the empty file %s, and the node fetches its data from its peers",
 				ErrMissingVolume, directory, path)
@@ -64,8 +72,8 @@ func (options *Options) checkStorageDirectories() (ownership identity.Ownership,
 			unmarkedPaths = append(unmarkedPaths, path)
 		}
 	}
-	// With one owner file, the files in the other directory must prove their owner themselves.
-	isRequired := len(unmarkedPaths) < len(paths) || foundCount == 1
+	// Beside an owned directory, the files in one without an owner file must prove their owner themselves.
+	isRequired := len(unmarkedPaths) < len(paths) || hasOwnedData && hasUnownedData
 	return identity.Ownership{Owner: identity.Owner{ClusterID: options.ClusterID, NodeID: options.NodeID}, IsRequired: isRequired}, unmarkedPaths, nil
 }
 

@@ -60,10 +60,10 @@ func (store *Store) handleReadError(failed *replica.Replica, err error) {
 	failed.RequestTransfer()
 }
 
-// listScrubbedShards returns the sorted shards that have tables, and a peer to rebuild them from.
+// listScrubbedShards returns the sorted shards that have tables, and another voter to rebuild them from.
 func (store *Store) listScrubbedShards() (ids []identity.ShardID) {
 	for local := range store.listReplicas() {
-		if local.replica.GetMachine().GetTree().GetStats().TableBytes > 0 && len(local.replica.GetState().Descriptor.Replicas) > 1 {
+		if local.replica.GetMachine().GetTree().GetStats().TableBytes > 0 && local.replica.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
 			ids = append(ids, local.id)
 		}
 	}

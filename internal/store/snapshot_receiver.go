@@ -90,6 +90,7 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 			store.abortSnapshot(snapshot)
 			if errors.Is(err, syscall.ENOSPC) && snapshot.isFromLeader {
 				store.discardCorruptTables(snapshot.spec.ShardID)
+				store.removeKeptFiles()
 			}
 			respond(makeRefusal("write the snapshot: %v", err))
 		case chunk.IsLast:
@@ -165,6 +166,9 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	case store.isRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
+		if snapshot.isFromLeader {
+			store.removeKeptFiles()
+		}
 		return makeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:
 		if err := store.checkNewReplica(snapshot.spec.ShardID, snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role); err != nil {

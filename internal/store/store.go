@@ -62,7 +62,7 @@ type Options struct {
 	Routes, DirectoryRoutes *routing.Cache
 	// OnFailure reports an error after which the node must stop, such as a failed fsync.
 	OnFailure func(error)
-	// HasPeers reports whether other nodes hold every shard of this one. Otherwise Open discards no table.
+	// HasPeers reports whether other nodes hold every shard of this one. Otherwise Open discards no data by itself.
 	HasPeers func() (bool, error)
 }
 
@@ -72,6 +72,7 @@ type Store struct {
 	usageEstimateCount, versionScanCount int
 
 	options   Options
+	volumes   *volumeFS
 	log       *raftlog.Log
 	engine    *lsm.Engine
 	host      *replica.Host
@@ -106,6 +107,8 @@ type localShard struct {
 	replica *replica.Replica
 	// corruption is why the shard waits for a snapshot.
 	corruption error
+	// keptLog is the log of a corrupt replica that is its shard's only voter, or nil.
+	keptLog *raftlog.Group
 	// peers are the replicas that a corrupt one knew of when it stopped.
 	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
@@ -141,10 +144,10 @@ func Open(options Options) (*Store, error) {
 		return nil, err
 	}
 	store.log, err = raftlog.Open(raftlog.Options{
-		FS: options.FS, Directory: filepath.Join(options.DataDirectory, logDirectoryName), Loop: options.Loop, Executor: options.Executor,
+		FS: store.volumes, Directory: filepath.Join(options.DataDirectory, logDirectoryName), Loop: options.Loop, Executor: options.Executor,
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
-		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordNodeLoss,
+		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
@@ -152,6 +155,7 @@ func Open(options Options) (*Store, error) {
 	if err := writeOwnerFiles(options.FS, unmarkedPaths); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	store.volumes.isOwnerRequired.Store(true)
 	store.pageCache = shard.NewPageCache(options.Budgets.PageCacheBytes)
 	store.host = replica.NewHost(replica.HostOptions{
 		Node: options.NodeID, Loop: options.Loop, Executor: options.Executor, Clock: options.Clock, Log: store.log,
@@ -160,6 +164,9 @@ func Open(options Options) (*Store, error) {
 		MaxProposalBytes:   int(options.Budgets.ProposalBytes), MaxLogBytes: 2 * options.Budgets.LogBytes,
 	})
 	if err := store.recoverReplicas(recovered); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	if err := options.removeAcceptanceFile(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	options.Transport.Register(transport.ChannelReplica, store.handleMessage)
@@ -196,6 +203,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return fmt.Errorf("open shard %d: %w", found.ShardID, err)
 		}
 		machines = append(machines, machine)
+	}
+	if err := store.checkUnusableLogs(machines); err != nil {
+		return err
 	}
 	// Creating the initial shards again is safe: they start unverified, like an old copy of the disk.
 	if len(recovered) == 0 && len(store.options.InitialShards) > 0 {
@@ -309,6 +319,9 @@ func (store *Store) reserveShard(id identity.ShardID, replicaID identity.Replica
 }
 
 func (store *Store) releaseShard(local *localShard) {
+	if local.keptLog != nil {
+		local.keptLog.Remove()
+	}
 	delete(store.shardsByID, local.id)
 	store.loss.removeShard(local.id)
 	store.dataShards = slices.DeleteFunc(slices.Clone(store.dataShards), func(other *localShard) bool { return other == local })

@@ -79,7 +79,7 @@ func (cache *fileCache) acquireFile(number Number) (*openFile, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, makeCorruptionError(number, "file %s is missing", cache.getPath(number))
 	} else if err != nil {
-		return nil, fmt.Errorf("open table %d: %w", number, err)
+		return nil, fmt.Errorf("open table %d: %w: %w", number, ErrUnreadable, err)
 	}
 	handle.DisableReadahead() // Cursors know better which blocks they need.
 	file := &openFile{File: handle, number: number, referenceCount: 2}
@@ -166,7 +166,11 @@ func (cache *fileCache) getSize(number Number) (int64, error) {
 		return 0, err
 	}
 	defer cache.releaseFile(file)
-	return file.GetSize()
+	size, err := file.GetSize()
+	if err != nil {
+		return 0, fmt.Errorf("get the size of table %d: %w: %w", number, ErrUnreadable, err)
+	}
+	return size, nil
 }
 
 // VerifyPath checks that the table's path still names this table. The cached descriptor

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/wilvane/tidemark/internal/env"
+)
+
+// volumeFS is the file system of the tables and the log. A volume that is detached from a running node leaves
+// its bare mount point. No file may be created there, and none counts as missing or as removed.
+type volumeFS struct {
+	env.FS
+	ownerFileName string
+	// isOwnerRequired is set once the owner files exist.
+	isOwnerRequired atomic.Bool
+}
+
+func (system *volumeFS) checkOwnerFile(directory string) error {
+	if !system.isOwnerRequired.Load() {
+		return nil
+	}
+	file, err := system.FS.Open(filepath.Join(directory, system.ownerFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: directory %s has lost the file %s", ErrMissingVolume, directory, system.ownerFileName)
+	} else if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// confirmAbsence returns err, unless that says that path does not exist and the volume is not known to be there.
+func (system *volumeFS) confirmAbsence(path string, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if ownerErr := system.checkOwnerFile(filepath.Dir(path)); ownerErr != nil {
+			return ownerErr
+		}
+	}
+	return err
+}
+
+func (system *volumeFS) Create(path string) (env.File, error) {
+	if err := system.checkOwnerFile(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := system.FS.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	// The volume may have been detached since the first check. The next start would take the file for the volume's.
+	if err := system.checkOwnerFile(filepath.Dir(path)); err != nil {
+		return nil, errors.Join(err, file.Close(), system.FS.Remove(path))
+	}
+	return file, nil
+}
+
+func (system *volumeFS) Rename(oldPath, newPath string) error {
+	return system.confirmAbsence(oldPath, system.FS.Rename(oldPath, newPath))
+}
+
+func (system *volumeFS) Open(path string) (env.File, error) {
+	file, err := system.FS.Open(path)
+	return file, system.confirmAbsence(path, err)
+}
+
+func (system *volumeFS) Remove(path string) error {
+	return system.confirmAbsence(path, system.FS.Remove(path))
+}
+
+// SyncDirectory checks afterwards, because a sync of the mount point makes no name on the volume durable.
+func (system *volumeFS) SyncDirectory(directory string) error {
+	if err := system.FS.SyncDirectory(directory); err != nil {
+		return err
+	}
+	return system.checkOwnerFile(directory)
+}
