@@ -158,6 +158,35 @@ test("a purge continues with the endpoint that fixes its cutoff", async (context
   assert.deepEqual(await listKeys(), []);
 });
 
+test("a purge with a seal has a fence that a later removal of the seal makes stale", async (context) => {
+  // The proxy removes the seal before it forwards the first write.
+  const [proxy, node] = [new grpc.Server(), new grpc.Client(nodes[0].address, grpc.credentials.createInsecure())];
+  const keepBytes = (bytes: Buffer) => bytes;
+  const runSealCommand = (...words: string[]) => execFileSync(binary, ["seal", ...words, "--endpoints", nodes[0].address], { encoding: "utf8" });
+  const writeErrors: string[] = [];
+  for (const name of ["GetRoutes", "GetTimestamp", "Write"]) {
+    const method = `/tidemark.v1.KeyValue/${name}`;
+    const forwardCall: grpc.handleUnaryCall<Buffer, Buffer> = (call, done) => {
+      if (name === "Write" && writeErrors.length === 0) {
+        runSealCommand("remove", "--prefix", "sealed/");
+      }
+      node.makeUnaryRequest(method, keepBytes, keepBytes, call.request, (error, response) => {
+        if (name === "Write") {
+          writeErrors.push(error?.details ?? "");
+        }
+        done(error, response);
+      });
+    };
+    proxy.register(method, forwardCall, keepBytes, keepBytes, "unary");
+  }
+  const port = await new Promise((resolve) => proxy.bindAsync("127.0.0.1:0", grpc.ServerCredentials.createInsecure(), (_, bound) => resolve(bound)));
+  const client = new Tidemark([`127.0.0.1:${port}`]);
+  context.after(() => [client.close(), node.close(), proxy.forceShutdown()]);
+  await client.write({ rangeDeletes: [{ start: Buffer.from("sealed/"), end: Buffer.from("sealed0") }], purge: { seal: true } });
+  assert.match(writeErrors.join("\n"), /has removed a seal/);
+  await assert.rejects(db.write({ mutations: [{ key: Buffer.from("sealed/1") }] }), { code: "SEALED" });
+});
+
 test("a server needs the common name of a node", async () => {
   for (const name of ["node", "wiki"]) {
     const [keyPath, certificatePath] = [path.join(directory, "key.pem"), path.join(directory, "certificate.pem")];

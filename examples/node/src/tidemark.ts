@@ -26,6 +26,8 @@ const MAX_MESSAGE_BYTES = 17 << 20;
 const CALL_TIMEOUT_MS = 30_000;
 const ATTEMPT_TIMEOUT_MS = 3_000;
 const CUTOFF_TIMEOUT_MS = 250;
+/** Replaces cutoffTimeoutMs for a fence, which removes no rows however late it is. */
+const FENCE_TIMEOUT_MS = 10_000;
 const BACKOFF_MS = 50;
 /** How long the other endpoints may take to name their cluster once one has answered. */
 const CLUSTER_CHECK_MS = 1_000;
@@ -172,7 +174,7 @@ export class Tidemark {
     this.nodes.forEach((node) => node.close());
   }
 
-  /** Applies a batch once. Every attempt has the same cutoff and, until an abort, the same ID. */
+  /** Applies a batch once. Every attempt has the same cutoff, the same ID until an abort, and the same fence until that is stale. */
   async write(original: Batch): Promise<WriteResponse__Output> {
     const startTime = performance.now();
     checkBatch(original);
@@ -181,7 +183,10 @@ export class Tidemark {
       batch.cutoff ??= await this.fixCutoff(batch.rangeDeletes, startTime);
     }
     const deadline = Date.now() + CALL_TIMEOUT_MS;
-    for (;;) {
+    for (let needsFence = true; ; ) {
+      if (needsFence && batch.rangeDeletes?.length && batch.purge?.seal) {
+        batch.purge.fence = { token: await this.fetchFenceToken(batch.rangeDeletes, deadline) };
+      }
       const sequence = ++this.lastSequence;
       const [lowestUnansweredSequence] = this.unansweredSequences.add(sequence);
       const id = { clientId: this.clientId, sequence, timestamp: (BigInt(Date.now()) * 1_000_000n).toString() };
@@ -189,9 +194,10 @@ export class Tidemark {
       try {
         return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline);
       } catch (error) {
-        if (!(error instanceof TidemarkError) || error.code !== "ABORTED" || Date.now() >= deadline) {
+        if (!(error instanceof TidemarkError) || !["ABORTED", "STALE_FENCE"].includes(error.code) || Date.now() >= deadline) {
           throw error;
         }
+        needsFence = error.code === "STALE_FENCE";
       } finally {
         this.unansweredSequences.delete(sequence);
       }
@@ -253,6 +259,23 @@ export class Tidemark {
     return answer.timestamp;
   }
 
+  /** Returns the token that keeps a delayed purge with a seal from undoing a later removal of the seal: a default cutoff of spans. */
+  private async fetchFenceToken(spans: Span[], deadline: number): Promise<string> {
+    const request = { spans, cutoffTimeoutNanoseconds: FENCE_TIMEOUT_MS * 1e6 };
+    for (;;) {
+      try {
+        return (await this.retryCall<GetTimestampResponse__Output>((node, ...rest) => node.getTimestamp(request, ...rest), deadline)).timestamp;
+      } catch (error) {
+        if (!(error instanceof TidemarkError) || !["CUTOFF_TIMEOUT", "OUTCOME_UNKNOWN"].includes(error.code)) {
+          throw error;
+        }
+        if (error.code === "OUTCOME_UNKNOWN" || Date.now() >= deadline) {
+          throw new TidemarkError("UNAVAILABLE", `no node issued a fence, so nothing was changed: ${error.message}`);
+        }
+      }
+    }
+  }
+
   /** Returns the client's cluster, which the first call learns from the endpoints. */
   private async findCluster(deadline: number): Promise<string> {
     while (this.clusterId === undefined) {
@@ -310,7 +333,7 @@ export class Tidemark {
       }
       mayHaveApplied ||= outcome.code === "OUTCOME_UNKNOWN";
       if (!RETRYABLE_CODES.has(outcome.code) || Date.now() >= deadline) {
-        const holdsForEveryAttempt = ["ABORTED", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
+        const holdsForEveryAttempt = ["ABORTED", "STALE_FENCE", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
         throw mayHaveApplied && !holdsForEveryAttempt ? new TidemarkError("OUTCOME_UNKNOWN", outcome.message) : outcome;
       }
       if (Date.now() - startTime > timeoutMs / 2) {
