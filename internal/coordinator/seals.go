@@ -24,7 +24,7 @@ const (
 func (coordinator *Coordinator) LogSealChange(user string, change *shardpb.ChangeSeals, done func(hlc.Timestamp, *pb.Error)) {
 	job := &job{coordinator: coordinator, principal: user, timeout: requestTimeout}
 	job.visitSpans(change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
-		part := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.IsRemoval, Fence: change.Fence}
+		part := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.IsRemoval, Fence: change.Fence, RecordsSpans: change.IsRemoval}
 		return &coordinatorpb.ShardRequest{Command: &shardpb.Command{Kind: &shardpb.Command_ChangeSeals{ChangeSeals: part}}}
 	}, done)
 }

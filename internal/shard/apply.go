@@ -199,6 +199,7 @@ func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	threshold = min(threshold, state.getGCLimit(timestamp), state.GetUnresolvedWatermark())
 	state.GCThreshold = max(state.GCThreshold, threshold)
 	machine.results.clearValueHashes(state.GCThreshold)
+	state.expireSealRemovals(timestamp)
 }
 
 func (machine *Machine) releaseReceipts(through uint64) {

@@ -202,7 +202,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		HighestTimestamp: hlc.Timestamp(metadata.HighestTimestamp), GCThreshold: hlc.Timestamp(metadata.GcThreshold),
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
 		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
-		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), Recoveries: metadata.Recoveries,
+		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals, Recoveries: metadata.Recoveries,
 	}
 	return state.indexRecords()
 }
@@ -215,6 +215,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp), Recoveries: state.Recoveries,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
+		SealRemovals: state.SealRemovals,
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

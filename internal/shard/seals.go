@@ -18,8 +18,13 @@ func (state *State) applyChangeSeals(change *shardpb.ChangeSeals, timestamp hlc.
 	case change.IsRemoval && slices.ContainsFunc(spans, state.HasSealingPart):
 		return state.NewSealingConflict()
 	case change.IsRemoval && !state.hasSealAfter(spans, fence):
-		state.Seals, state.SealRemovalTimestamp = state.Seals.RemoveSpans(spans), timestamp
-	case !change.IsRemoval && state.SealRemovalTimestamp <= fence:
+		state.Seals = state.Seals.RemoveSpans(spans)
+		if change.RecordsSpans {
+			state.recordSealRemovals(spans, timestamp)
+		} else {
+			state.SealRemovalTimestamp = timestamp
+		}
+	case !change.IsRemoval && !state.hasSealRemovalAfter(spans, fence):
 		state.Seals = state.Seals.AddSpans(spans, timestamp)
 	default:
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "the seals of shard %d have changed since timestamp %d",
@@ -40,7 +45,8 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 
 // checkSealFence refuses a sealing write or part that would reverse a removal logged after its fence.
 func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
-	if fence := request.GetPurge().GetFence().GetToken(); shardpb.IsSealing(request) && state.SealRemovalTimestamp > hlc.Timestamp(fence) {
+	fence := hlc.Timestamp(request.GetPurge().GetFence().GetToken())
+	if shardpb.IsSealing(request) && state.hasSealRemovalAfter(state.clipSpans(request.RangeDeletes), fence) {
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
 	}
 	return nil

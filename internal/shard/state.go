@@ -47,8 +47,11 @@ type State struct {
 	Recoveries []*shardpb.Recovery
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
-	// Seals holds the keys of the shard whose puts are refused. SealRemovalTimestamp is that of the last removal.
-	Seals                *sealset.Set
+	// Seals holds the keys of the shard whose puts are refused.
+	Seals *sealset.Set
+	// SealRemovals cover the recent removals of seals, in the order of their starts.
+	// SealRemovalTimestamp is that of the last removal that they do not cover.
+	SealRemovals         []*shardpb.SealRemoval
 	SealRemovalTimestamp hlc.Timestamp
 }
 

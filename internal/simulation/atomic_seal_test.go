@@ -66,7 +66,7 @@ func TestInterruptedSealedPurgeIsWholeOrAbsent(t *testing.T) {
 }
 
 func TestSealedPurgeThatAShardRefusesChangesNothing(t *testing.T) {
-	for _, unsealedIndex := range []int{2, 9} { // The fence is stale on the home shard, and then on a participant.
+	for _, unsealedIndex := range []int{1, 8} { // The fence is stale on the home shard, and then on a participant.
 		t.Run(fmt.Sprint(unsealedIndex), func(t *testing.T) {
 			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 				scenario.servePut(gateway, 1)

@@ -745,9 +745,10 @@ type ChangeSeals struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Spans     []*tidemarkpb.Span     `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	IsRemoval bool                   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
-	// The command fails with ABORTED if an opposite change was logged above this timestamp: for a removal, a seal
-	// of one of its keys, and otherwise any removal.
-	Fence         uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The command fails with ABORTED if an opposite change of one of its keys may have been logged above this timestamp.
+	Fence uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// A removal with this field is added to Metadata.seal_removals. One without it sets Metadata.seal_removal_timestamp.
+	RecordsSpans  bool `protobuf:"varint,4,opt,name=records_spans,json=recordsSpans,proto3" json:"records_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +802,13 @@ func (x *ChangeSeals) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *ChangeSeals) GetRecordsSpans() bool {
+	if x != nil {
+		return x.RecordsSpans
+	}
+	return false
 }
 
 // AdvanceGC raises the GC threshold, which stays below every pending and prepared write and obeys
@@ -1822,8 +1830,10 @@ type Metadata struct {
 	ExpiredRequests []*ExpiredRequests `protobuf:"bytes,16,rep,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
 	// The seals, in key order. They may extend past the shard's span, and do not apply there.
 	SealBlocks [][]byte `protobuf:"bytes,24,rep,name=seal_blocks,json=sealBlocks,proto3" json:"seal_blocks,omitempty"`
-	// The timestamp of the last ChangeSeals that was a removal.
+	// The timestamp of the last removal of seals that seal_removals does not cover.
 	SealRemovalTimestamp uint64 `protobuf:"fixed64,25,opt,name=seal_removal_timestamp,json=sealRemovalTimestamp,proto3" json:"seal_removal_timestamp,omitempty"`
+	// Sorted by start. They may overlap.
+	SealRemovals []*SealRemoval `protobuf:"bytes,26,rep,name=seal_removals,json=sealRemovals,proto3" json:"seal_removals,omitempty"`
 	// In log order.
 	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1986,11 +1996,80 @@ func (x *Metadata) GetSealRemovalTimestamp() uint64 {
 	return 0
 }
 
+func (x *Metadata) GetSealRemovals() []*SealRemoval {
+	if x != nil {
+		return x.SealRemovals
+	}
+	return nil
+}
+
 func (x *Metadata) GetRecoveries() []*Recovery {
 	if x != nil {
 		return x.Recoveries
 	}
 	return nil
+}
+
+// SealRemoval covers the removals of seals within [start, end) at or below timestamp.
+type SealRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty means no bound.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Timestamp     uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealRemoval) Reset() {
+	*x = SealRemoval{}
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealRemoval) ProtoMessage() {}
+
+func (x *SealRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealRemoval.ProtoReflect.Descriptor instead.
+func (*SealRemoval) Descriptor() ([]byte, []int) {
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SealRemoval) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *SealRemoval) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *SealRemoval) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 // ExpiredRequests refuses the IDs of one client that exceed neither bound. Their results may have been evicted.
@@ -2005,7 +2084,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2096,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2109,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -2067,7 +2146,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2158,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2171,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2130,7 +2209,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2221,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2234,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2207,7 +2286,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2298,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2311,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2339,12 +2418,13 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"k\n" +
+	"generation\"\x90\x01\n" +
 	"\vChangeSeals\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\"V\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12#\n" +
+	"\rrecords_spans\x18\x04 \x01(\bR\frecordsSpans\"V\n" +
 	"\tAdvanceGC\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\x12+\n" +
 	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\"\x99\x02\n" +
@@ -2420,7 +2500,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
-	"\x04seal\x18\f \x01(\bR\x04seal\"\xe0\a\n" +
+	"\x04seal\x18\f \x01(\bR\x04seal\"\xa5\b\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2441,10 +2521,15 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10expired_requests\x18\x10 \x03(\v2\".tidemark.shard.v1.ExpiredRequestsR\x0fexpiredRequests\x12\x1f\n" +
 	"\vseal_blocks\x18\x18 \x03(\fR\n" +
 	"sealBlocks\x124\n" +
-	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12;\n" +
+	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12C\n" +
+	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
-	"recoveries\"h\n" +
+	"recoveries\"S\n" +
+	"\vSealRemoval\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\"h\n" +
 	"\x0fExpiredRequests\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
@@ -2480,7 +2565,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2506,21 +2591,22 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*PreparedWrite)(nil),                // 21: tidemark.shard.v1.PreparedWrite
 	(*Receipt)(nil),                      // 22: tidemark.shard.v1.Receipt
 	(*Metadata)(nil),                     // 23: tidemark.shard.v1.Metadata
-	(*ExpiredRequests)(nil),              // 24: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 25: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 26: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 27: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 28: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 29: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 30: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 31: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 32: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 33: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 34: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 35: tidemark.v1.ErrorCode
+	(*SealRemoval)(nil),                  // 24: tidemark.shard.v1.SealRemoval
+	(*ExpiredRequests)(nil),              // 25: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 26: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 27: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 28: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 29: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 30: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 31: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 32: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 33: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardDescriptor)(nil),   // 34: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 35: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 36: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	28, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	29, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -2536,41 +2622,42 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
 	12, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
 	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
-	28, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	29, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	29, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	30, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
 	4,  // 18: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	30, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	29, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	29, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	29, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	30, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	31, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	30, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	30, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	30, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	31, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
 	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	31, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	32, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	33, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	32, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	33, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	34, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	17, // 28: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	28, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	34, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	28, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	29, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	30, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	33, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	29, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	35, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	29, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	30, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	31, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	34, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
 	20, // 35: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
 	21, // 36: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
 	22, // 37: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	26, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	27, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	17, // 39: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	25, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	26, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
 	9,  // 41: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	24, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	18, // 43: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	27, // 44: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	35, // 45: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	24, // 43: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	18, // 44: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	28, // 45: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	36, // 46: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2602,7 +2689,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
