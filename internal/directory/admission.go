@@ -80,13 +80,15 @@ func (directory *Directory) confirmCatalog(sequence uint64) {
 	})
 }
 
-// checkNewReplica reports why the node must not create a replica of shardID with the given role.
-func (directory *Directory) checkNewReplica(shardID identity.ShardID, role pb.ReplicaRole) error {
+// checkNewReplica reports why the node must not create the replica added.
+func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 	node, admission := directory.options.NodeID, &directory.admission
-	switch isLearner := role == pb.ReplicaRole_REPLICA_ROLE_LEARNER; {
+	switch isLearner := added.Role == pb.ReplicaRole_REPLICA_ROLE_LEARNER; {
 	case directory.IsNodeRemoved():
 		return fmt.Errorf("node %d was removed from the cluster", node)
-	case !isLearner && shardID == identity.DirectoryShardID: // It holds no user rows, and the read below can need its vote.
+	case !isLearner && added.ShardID == identity.DirectoryShardID: // It holds no user rows, and the read below can need its vote.
+		return nil
+	case !isLearner && added.IsSkippedChild: // An intact disk that still held the keys has forgotten no removal and no erasure.
 		return nil
 	case isLearner && !IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)

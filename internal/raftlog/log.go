@@ -164,21 +164,23 @@ func (log *Log) getOrCreateGroup(key GroupKey) *Group {
 // baseIndex precedes the group's first entry. It changes nothing.
 func (log *Log) FindUnusableGroup(isUsable func(key GroupKey, baseIndex uint64) bool) (_ GroupKey, isFound bool) {
 	for _, group := range log.groups {
-		if !group.isOpened && !isUsable(group.key, group.baseIndex) {
+		if !group.isOpened && !group.isReservation() && !isUsable(group.key, group.baseIndex) {
 			return group.key, true
 		}
 	}
 	return GroupKey{}, false
 }
 
-// FinishRecovery removes the groups that were not opened, and returns their keys.
+// FinishRecovery removes the groups that were not opened, and returns the keys of those that are no reservations.
 // The log starts no write before this call.
 func (log *Log) FinishRecovery() []GroupKey {
 	var removed []GroupKey
 	for _, group := range slices.Clone(log.groups) {
 		if !group.isOpened {
+			if !group.isReservation() {
+				removed = append(removed, group.key)
+			}
 			group.Remove()
-			removed = append(removed, group.key)
 		}
 	}
 	log.options.Loop.Post(func() {

@@ -72,8 +72,10 @@ func (log *Log) recoverFiles() error {
 func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
 	segment := log.getOrAddSegment(segmentNumber)
 	group := log.getOrCreateGroup(record.Key)
+	// A group whose earlier records have retired is in term 0 too, but is not verified.
+	wasReservation := group.isReservation() && group.state.IsVerified
 	group.applyRecordHeader(record)
-	if record.IsRemoval {
+	if record.IsRemoval && !wasReservation {
 		log.replayedRemovals = append(log.replayedRemovals, record.Key)
 		return
 	}
@@ -208,4 +210,4 @@ func (log *Log) adoptSegment(recovered SegmentSummary, isLast bool) error {
 
 // WasRemoved reports whether the log held a removal of this group's key when it was opened. Segments retire in
 // order, so the removal of a split's child outlasts the split's entry.
-func (group *Group) WasRemoved() bool { return slices.Contains(group.log.replayedRemovals, group.key) }
+func (group *Group) WasRemoved() bool { return group.log.WasRemoved(group.key) }

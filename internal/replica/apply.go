@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -31,6 +32,8 @@ type applier struct {
 	// newBytes is the size of the entries that were logged since the last job began.
 	newBytes  int
 	isRunning bool
+	// reservedChildren are the log groups of the split that is applied next.
+	reservedChildren []raftlog.GroupKey
 }
 
 func (applier *applier) releaseEntries() {
@@ -153,6 +156,9 @@ func (applier *applier) takeApplyJob() applyJob {
 	if err != nil {
 		return applyJob{} // The log has reported it.
 	}
+	if applier.reserveChildren(entries[0]) {
+		return applyJob{}
+	}
 	job := applyJob{replica: replica, needsResults: replica.leadership != nil && len(replica.leadership.proposer.proposed) > 0}
 	for position, entry := range entries {
 		header, _ := shard.ReadEntryHeader(entry) // recordEntries has checked it.
@@ -189,6 +195,7 @@ func (applier *applier) finishApply(job *applyJob) {
 		if len(job.outcome.Children) > 0 {
 			host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
 		}
+		applier.cancelReservations()
 		return
 	}
 	if errors.Is(job.err, shard.ErrSplitNeedsSpace) {
@@ -217,8 +224,11 @@ func (applier *applier) finishApply(job *applyJob) {
 	if hasNewDescriptor {
 		host.Listener.OnDescriptorApplied(replica, job.outcome.Children)
 	}
+	applier.cancelReservations()
 	if !replica.rejoin.IsCurrent() {
 		replica.rejoin.advanceRejoin()
+	} else if job.hasRejoin && !replica.isClosed {
+		replica.rejoin.storeChangedRecord() // An idle shard has no append to store it with.
 	}
 	replica.reportApply(job)
 	replica.reads.releaseReads()

@@ -46,6 +46,8 @@ type Listener interface {
 	OnPendingWrite(replica *Replica, request *pb.WriteRequest, respond Responder)
 	// OnUnverifiedRetry hands over the response to a retry whose values may differ from those that result committed.
 	OnUnverifiedRetry(request *pb.WriteRequest, result *pb.WriteResponse, respond Responder)
+	// IsRemoved reports whether the node's replica id is known to have left the shard.
+	IsRemoved(shardID identity.ShardID, id identity.ReplicaID) bool
 	// OnDescriptorApplied reports a split or a membership change. The children are durable.
 	OnDescriptorApplied(replica *Replica, children []*shard.Machine)
 	// OnSnapshotNeeded reports that the log cannot bring follower up to date.

@@ -45,6 +45,18 @@ func (replica *Replica) OpenChildRejoin(parent rejoin.Machine, isCoveredByLoss b
 	return parent.OpenChild(&rejoin.View{Generation: replica.state.Descriptor.Generation}, replica.host.drawIncarnation(), isCoveredByLoss)
 }
 
+// SkipSplit freezes the incarnation of a stopped replica, for the children that its snapshot has split off.
+func (replica *Replica) SkipSplit() rejoin.SkippedSplit {
+	return replica.rejoin.SkipSplit(&rejoin.View{
+		Generation: replica.machine.GetState().Descriptor.Generation, AppliedRejoinTimestamp: replica.appliedRejoinTimestamp,
+	})
+}
+
+// OpenSkippedChildRejoin returns the incarnation of a replica that a snapshot has created from keys of parent.
+func (replica *Replica) OpenSkippedChildRejoin(parent rejoin.SkippedSplit, isCoveredByLoss bool) rejoin.Machine {
+	return parent.OpenChild(replica.host.drawIncarnation(), isCoveredByLoss)
+}
+
 // GetRejoin returns the incarnation, for the replica that continues this one's log after a snapshot.
 func (replica *Replica) GetRejoin() rejoin.Machine {
 	return replica.rejoin.Detach(replica.appliedRejoinTimestamp)
@@ -69,14 +81,18 @@ func (driver *rejoinDriver) storeHardState() {
 	replica.host.Log.Sync(func() {})
 }
 
+func (driver *rejoinDriver) storeChangedRecord() {
+	if driver.getStoredRejoinRecord() != driver.getRejoinRecord() {
+		driver.storeHardState()
+	}
+}
+
 func (driver *rejoinDriver) startRejoin(machine rejoin.Machine) {
 	now := driver.replica.host.Loop.GetMonotonicTime()
 	*driver = rejoinDriver{replica: driver.replica, Machine: machine}
 	// A snapshot can hold a Rejoin that the incarnation has not seen.
 	driver.checkRejoin(rejoin.FindRejoin(driver.replica.state.Rejoins, driver.replica.id), 0)
-	if driver.getStoredRejoinRecord() != driver.getRejoinRecord() {
-		driver.storeHardState()
-	}
+	driver.storeChangedRecord()
 	driver.tickRejoin(now)
 }
 

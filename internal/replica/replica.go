@@ -136,6 +136,9 @@ func (replica *Replica) Close(onStopped func()) {
 	replica.watchPeers(replica.state.Descriptor, nil)
 	replica.election.watchLeader(0)
 	replica.machine.GetTree().ExpediteCheckpoint()
+	if len(replica.apply.entries) == 0 { // Otherwise the job may still create the children.
+		replica.apply.cancelReservations()
+	}
 	replica.onStopped = onStopped
 	replica.taskCount++
 	replica.host.Log.Sync(replica.finishTask)

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
-	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
@@ -131,48 +129,6 @@ func TestHealedLinksServeAsRelays(t *testing.T) {
 		scenario.cutLink(home, scenario.machines[1])
 		failure := scenario.tryWrite(scenario.makePuts(1, 9))
 		assert.NoError(scenario.t, scenario.requireNoOtherFailure(failure, "aborted"))
-	})
-}
-
-func TestNodeThatMissedASplitVotesForItsChild(t *testing.T) {
-	runScenario(t, func(parameters *parameters) {
-		parameters.budgets.LogBytes, parameters.budgets.SegmentBytes = 2<<10, 1<<10
-	}, func(scenario *scenario) {
-		voters := scenario.listVoters()
-		voters[4].kill(forever)
-		scenario.runFor(time.Second)
-		scenario.putKey(1, 60) // Truncates the log, so that the node needs a snapshot.
-		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) { scenario.splitFirstShard(voters[0], done) }))
-		scenario.putKey(9, 1)
-		scenario.runFor(time.Second)
-		voters[0].kill(forever)
-		voters[1].kill(forever)
-		scenario.runFor(2 * time.Second)
-		voters[4].scheduleStart(0)
-		scenario.runFor(10 * time.Second)
-		scenario.putKey(1, 1)
-		assert.NoError(knownbug.ExpectFailure(scenario.t, "skipped-split-unproven"), scenario.tryPutUnlessWaiting(9, childShard, unprovenReason))
-	})
-}
-
-func TestNodeThatIsKilledAfterASplitsManifestRecordVotesForTheChild(t *testing.T) {
-	runScenario(t, nil, func(scenario *scenario) {
-		voters := scenario.listVoters()
-		voters[3].kill(forever)
-		voters[4].kill(forever)
-		scenario.runFor(time.Second)
-		victim, hasCrashed := voters[1], false
-		victim.failOperation(0, func(operation memfs.Operation, path string) bool {
-			return operation == memfs.OperationSync && strings.Contains(path, "MANIFEST")
-		}, func() {
-			hasCrashed = true
-			victim.kill(time.Millisecond)
-		})
-		scenario.splitFirstShard(voters[0], func(*pb.Error) {})
-		scenario.runFor(10 * time.Second)
-		require.True(scenario.t, hasCrashed)
-		scenario.putKey(1, 1)
-		assert.NoError(knownbug.ExpectFailure(scenario.t, "split-crash-unproven"), scenario.tryPutUnlessWaiting(9, childShard, unprovenReason))
 	})
 }
 

@@ -5,8 +5,16 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
+// NewReplica describes a replica that a snapshot would create on this node.
+type NewReplica struct {
+	ShardID identity.ShardID
+	Role    pb.ReplicaRole
+	// IsSkippedChild is set if an intact replica of this process held its keys until a snapshot skipped their split.
+	IsSkippedChild bool
+}
+
 // SetReplicaAdmission sets the check that a snapshot must pass to create a replica on this node.
-func (store *Store) SetReplicaAdmission(check func(identity.ShardID, pb.ReplicaRole) error) {
+func (store *Store) SetReplicaAdmission(check func(NewReplica) error) {
 	store.checkNewReplica = check
 }
 

@@ -126,6 +126,10 @@ func (store listener) HasLostData(local *replica.Replica) bool {
 	return store.loss.isAffected(local.GetShardID())
 }
 
+func (store listener) IsRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
+	return store.isRemoved(shardID, id)
+}
+
 func (store listener) OnDataLoss(local *replica.Replica) {
 	store.recordShardLoss(local.GetShardID(), func() {})
 }

@@ -171,7 +171,8 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		}
 		return makeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:
-		if err := store.checkNewReplica(snapshot.spec.ShardID, snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role); err != nil {
+		role := snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role
+		if err := store.checkNewReplica(NewReplica{snapshot.spec.ShardID, role, store.isSkippedChild(snapshot.spec)}); err != nil {
 			return makeRefusal("%v", err)
 		}
 	case local == nil:
@@ -217,7 +218,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 		local = store.reserveShard(snapshot.spec.ShardID, snapshot.spec.ReplicaID, snapshot.spec.Span)
 	}
 	previous := local.replica
-	store.stopReplica(local, func() {
+	install := func() {
 		var machine *shard.Machine
 		var installErr error
 		store.runTask(env.TaskFlush, func() (err error) {
@@ -248,6 +249,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 			}
 			local.isBusy = false
 			if installErr != nil {
+				store.log.CancelReservation(makeGroupKey(snapshot.spec))
 				store.restoreShard(local)
 				respond(makeRefusal("install the snapshot: %v", installErr))
 				return
@@ -266,6 +268,13 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 			store.startReplica(local, incarnation, childCampaignDelay)
 			respond(&storepb.SnapshotReply{IsComplete: true})
 		})
+	}
+	store.stopReplica(local, func() {
+		if isNew {
+			store.reserveSkippedChild(snapshot.spec, install)
+		} else {
+			install()
+		}
 	})
 }
 

@@ -85,7 +85,7 @@ type Store struct {
 	loss       lossRecord
 
 	// checkNewReplica and getRecordedDescriptor may be nil.
-	checkNewReplica       func(identity.ShardID, pb.ReplicaRole) error
+	checkNewReplica       func(NewReplica) error
 	getRecordedDescriptor func(identity.ShardID) *pb.ShardDescriptor
 
 	observers []Observer

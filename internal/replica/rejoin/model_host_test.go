@@ -26,6 +26,7 @@ const (
 	lossesCoverChildren
 	witnessExcludesEarlierSplits
 	rejoinsSupersedeProcesses
+	skippedSplitsFreezeRecord
 )
 
 func (model *model) lacksRule(removed rule) bool { return model.removedRules&removed != 0 }
@@ -370,9 +371,9 @@ func (host host) restartOn(contents disk, hasWitness bool) {
 	*host.machine = Open(host.machine.id, host.state.getIncarnation(host.index, 0), host.record, host.hasLoss && host.last != nil)
 }
 
-// applySplit creates the replica from its parent. If usesWitness, the parent first hears from just enough
+// prepareParent returns the parent's view before the split. If usesWitness, the parent first hears from just enough
 // peers for its witness to count. They have logged the split.
-func (host host) applySplit(usesWitness bool) {
+func (host host) prepareParent(usesWitness bool) View {
 	root := host.model.root
 	view := View{Voters: root.descriptor, Generation: initialGeneration - 1, LoggedRejoins: root}
 	if usesWitness && host.machine.IsIntact() {
@@ -384,6 +385,32 @@ func (host host) applySplit(usesWitness bool) {
 		}
 		host.machine.Step(&view, ProbeTimer{})
 	}
+	return view
+}
+
+// skipSplit creates the replica from a snapshot that ends at last, after another snapshot has taken its keys from the parent.
+func (host host) skipSplit(usesWitness bool, last *entry) {
+	view := host.prepareParent(usesWitness)
+	if host.model.lacksRule(skippedSplitsFreezeRecord) {
+		view.AppliedRejoinTimestamp = last.GetTimestamp(host.machine.id)
+	}
+	skipped := host.machine.SkipSplit(&view)
+	host.incarnationCount++
+	*host.machine = skipped.OpenChild(host.state.getIncarnation(host.index, 0), host.hasLoss)
+	host.applied = host.model.root
+	host.installSnapshot(last)
+}
+
+func (host host) installSnapshot(last *entry) {
+	host.checkRejoin(FindRejoin(last, host.machine.id))
+	host.raiseTerm(last.term)
+	host.last, host.votes = last, 0
+	host.applyEntries(last)
+}
+
+// applySplit creates the replica from its parent.
+func (host host) applySplit(usesWitness bool) {
+	root, view := host.model.root, host.prepareParent(usesWitness)
 	if view.Generation++; host.model.lacksRule(witnessExcludesEarlierSplits) {
 		view.Generation++
 	}

@@ -47,6 +47,8 @@ type bounds struct {
 	hasLearner bool
 	// hasUnappliedSplit leaves the last voter before the split that creates the shard.
 	hasUnappliedSplit bool
+	// canSkipSplit lets that voter receive the parent and the shard by snapshots instead.
+	canSkipSplit bool
 	// hasSlowProbes delays probes, their replies and nominations. Otherwise a round is one step.
 	hasSlowProbes bool
 	// hasPartialAppends lets an append end at any entry, and adds snapshots.
@@ -76,6 +78,10 @@ func visitSteps(self host, visit stepVisitor) {
 	if self.last == nil {
 		visit("applies the split", 0, func(next host) { next.applySplit(false) })
 		visit("applies the split after its parent's probe", 0, func(next host) { next.applySplit(true) })
+		for last := self.state.committed; self.model.canSkipSplit && last != nil; last = last.parent {
+			visit("skips the split to index %d", int(last.index), func(next host) { next.skipSplit(false, last) })
+			visit("skips the split to index %d after its parent's probe", int(last.index), func(next host) { next.skipSplit(true, last) })
+		}
 	} else if !self.isRunning() {
 		return
 	} else {
@@ -143,12 +149,7 @@ func visitFollowerSteps(self host, visit stepVisitor) {
 		visit("applies entries", 0, func(next host) { next.applyEntries(last) })
 	}
 	for last := state.committed; model.hasPartialAppends && !self.last.hasEntry(last); last = last.parent {
-		visit("installs a snapshot at index %d", int(last.index), func(next host) {
-			next.checkRejoin(FindRejoin(last, next.machine.id))
-			next.raiseTerm(last.term)
-			next.last, next.votes = last, 0
-			next.applyEntries(last)
-		})
+		visit("installs a snapshot at index %d", int(last.index), func(next host) { next.installSnapshot(last) })
 	}
 	if state.remaining.campaigns > 0 && !model.hasOnlyRecoveries && self.machine.IsCurrent() &&
 		isVoter(self.applied.descriptor, self.machine.id) && (!model.hasFixedRoles || self.index == 1) {
