@@ -191,3 +191,17 @@ func TestRemovingARuleLosesAWrite(t *testing.T) {
 		})
 	}
 }
+
+// A superseded disk whose child starts as Current behaves like a paused process, which the second rule stops.
+// TestRemovingARuleLosesAWrite removes both rules, so its lost write depends on each of them.
+func TestEitherRuleProtectsTheChildOfAMovedDirectory(t *testing.T) {
+	for name, removedRule := range map[string]rule{
+		"without the witness's generation": witnessExcludesEarlierSplits,
+		"without superseded processes":     rejoinsSupersedeProcesses,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.Empty(t, runSearch(t, smallBounds["move-before-split"], removedRule).violation)
+		})
+	}
+}
