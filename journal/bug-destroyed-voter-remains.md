@@ -11,9 +11,9 @@ stopped every shard.
 voter.
 
 **Fix:** The planner removes a destroyed voter that no node is left to replace, through a joint configuration with an outgoing voter and no
-incoming one. Removing every such voter was rejected: a cluster of five would shrink to a quorum of two while it waits for machines. So a
-fifth voter goes only if another voter has its address, and three always remain. A cluster of four whose replacement has another address
-therefore keeps five voters, which costs no quorum, and `status` shows one as missing.
+incoming one. Removing every such voter was rejected: a cluster of five would shrink to a quorum of two while it waits for machines. So only
+the fourth voter goes, and [never a fifth](bug-five-nodes-shrink.md). A cluster of four therefore keeps five voters, which costs no quorum,
+and `status` shows one as missing.
 
 **Test:** `TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded`, and `TestDestroyedVoterIsRemovedDuringFaults`, which also passed with
 600 seeds. The exhaustive check has no such configuration.

@@ -186,15 +186,14 @@ func (topology *Topology) HasSpace(voters, target Copyset, byteCount uint64) boo
 	})
 }
 
-// findSurplusVoter returns a destroyed voter that no node is left to replace, or zero. Three voters remain. A fifth is surplus
-// only if its successor is a voter, because a cluster of five nodes keeps its quorum of three while it waits for a new one.
+// findSurplusVoter returns the destroyed one of four voters if no node is left to replace it, or zero. Five voters
+// remain five, so that they keep their quorum of three while they wait for a new node.
 func (topology *Topology) findSurplusVoter(voters Copyset) identity.NodeID {
-	const minVoterCount = 3
-	if len(voters) <= max(minVoterCount, topology.getCopysetSize()) {
+	if len(voters) != ReplicationFactor-1 || len(voters) <= topology.getCopysetSize() {
 		return 0
 	}
 	for _, voter := range voters {
-		if node := topology.GetNode(voter); node.IsDestroyed && (len(voters) < ReplicationFactor || voters.Contains(node.Successor)) {
+		if topology.GetNode(voter).IsDestroyed {
 			return voter
 		}
 	}

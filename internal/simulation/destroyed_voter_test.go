@@ -31,29 +31,25 @@ func makeSmallCluster(machineCount int) func(*parameters) {
 }
 
 func TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded(t *testing.T) {
-	for _, machineCount := range []int{3, 4} {
-		t.Run(fmt.Sprint(machineCount, " nodes"), func(t *testing.T) {
-			runScenario(t, makeSmallCluster(machineCount), func(scenario *scenario) {
-				for range 2 {
-					scenario.putKey(1, 2)
-					scenario.replaceDiskEarly()
-					scenario.requireProgress(scenario.findProblem)
-					require.NoError(t, scenario.failure)
-				}
-				scenario.listVoters()[0].kill(forever)
-				scenario.runFor(2 * time.Second)
-				scenario.putKey(2, 1)
-				require.Nil(t, scenario.tryScan())
-			})
-		})
-	}
+	runScenario(t, makeSmallCluster(3), func(scenario *scenario) {
+		for range 2 {
+			scenario.putKey(1, 2)
+			scenario.replaceDiskEarly()
+			scenario.requireProgress(scenario.findProblem)
+			require.NoError(t, scenario.failure)
+		}
+		scenario.listVoters()[0].kill(forever)
+		scenario.runFor(2 * time.Second)
+		scenario.putKey(2, 1)
+		require.Nil(t, scenario.tryScan())
+	})
 }
 
 func TestDestroyedVoterIsRemovedDuringFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runScript(t, seed, makeSmallCluster(3+int(seed%2)), func(scenario *scenario) {
+			runScript(t, seed, makeSmallCluster(3), func(scenario *scenario) {
 				scenario.replaceDiskEarly()
 				// The faults begin with the first joint configuration.
 				require.True(t, scenario.runUntil(func() bool {
