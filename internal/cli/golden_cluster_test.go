@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,14 +86,7 @@ func startGoldenCluster(t *testing.T, archivePath string) (golden goldenCluster,
 	require.NotEmpty(t, golden.Writes)
 	require.NotEmpty(t, golden.Counters)
 
-	// Concurrent runs of this test would share ports and witnesses. An abstract socket is their lock.
-	var lock net.Listener
-	require.Eventually(t, func() bool {
-		lock, err = net.Listen("unix", fmt.Sprint("@tidemark-golden-cluster-", golden.BasePort))
-		return err == nil
-	}, 5*time.Minute, 50*time.Millisecond)
-	t.Cleanup(func() { require.NoError(t, lock.Close()) })
-	removeStaleWitnesses(t, directory)
+	reserveGoldenCluster(t, directory)
 	options := getGoldenOptions(directory)
 	options.NodeCount, options.BasePort, options.MemoryBytes = len(golden.NodeIDs), golden.BasePort, 0
 	options.Settings = append(options.Settings, "--disable-balancing=true")

@@ -50,6 +50,7 @@ func TestGoldenDirectories(t *testing.T) {
 			require.NoError(t, json.Unmarshal(encoded, &checks))
 			require.NotEmpty(t, checks)
 
+			reserveGoldenCluster(t, directory)
 			cluster := localtest.StartCluster(t, getGoldenOptions(directory))
 			runner := newCommandRunner(t, cluster)
 			runChecks := func() {

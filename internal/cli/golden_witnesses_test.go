@@ -2,9 +2,11 @@ package cli
 
 import (
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,8 +14,16 @@ import (
 	"github.com/wilvane/tidemark/internal/raftlog"
 )
 
-// removeStaleWitnesses removes those of an interrupted run, which would prove that the unpacked nodes have lost data.
-func removeStaleWitnesses(t *testing.T, directory string) {
+// reserveGoldenCluster excludes concurrent runs, which would share ports and witnesses, until the test ends. It removes
+// the witnesses of an interrupted run, which would prove that the unpacked nodes have lost data.
+func reserveGoldenCluster(t *testing.T, directory string) {
+	var lock net.Listener
+	require.Eventually(t, func() bool {
+		var err error
+		lock, err = net.Listen("unix", "@tidemark-golden-cluster")
+		return err == nil
+	}, 10*time.Minute, 50*time.Millisecond)
+	t.Cleanup(func() { require.NoError(t, lock.Close()) })
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "IDENTITY"))
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
