@@ -132,6 +132,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 |---|---|
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | open |
+| [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [A voter that a given-up move had erased is not rebuilt](bug-given-up-move-erased-voter.md) | open |
 | [Import restores rows whose deletion left no receipt in the cluster](bug-import-restores-deleted-rows.md) | open |
@@ -160,6 +161,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
 | [A replica that release 0.1.0 moved away is erased without its logged split](bug-upgraded-split-erased.md) | open |
+| [A file that was absent for one start erased the intact log](bug-absent-file-erases-log.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
@@ -168,9 +170,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
-| [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
-| [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | unfixable |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
 | [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
@@ -204,6 +204,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
 | [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
 | [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
+| [A volume that was detached from a running node cost it its log](bug-detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
 | [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
 | [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
@@ -214,6 +215,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An export to a closed pipe kept its hold](bug-export-closed-pipe.md) | fixed |
 | [A failed resume corrupted a running export](bug-export-concurrent-resume.md) | fixed |
 | [An export lost its hold with its one endpoint](bug-export-hold-one-endpoint.md) | fixed |
+| [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
 | [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
@@ -253,6 +255,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Go client lost a shard whose replicas had all moved](bug-moved-shard-route.md) | fixed |
 | [The rerun of a named batch was refused after a tie](bug-named-rerun-tie.md) | fixed |
 | [Nodes did not find each other after every address changed](bug-new-addresses-start-order.md) | fixed |
+| [The Node.js example sent a purge with a seal without a fence](bug-node-example-unfenced-seal.md) | fixed |
 | [An isolated endpoint failed every purge of the Node.js example](bug-node-isolated-endpoint.md) | fixed |
 | [The Node.js example fixed its cutoff seconds late](bug-node-late-cutoff.md) | fixed |
 | [The Node.js example wrote to another cluster](bug-node-other-cluster.md) | fixed |
@@ -284,11 +287,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
+| [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
 | [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
 | [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
+| [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | fixed |
 | [A file of split keys with spaces was refused](bug-split-keys-trailing-space.md) | fixed |
 | [A deposed directory leader listed old holds](bug-stale-hold-list.md) | fixed |
 | [After earlier link faults have healed, one cut link aborts every cross-shard write](bug-stale-relay-bypass.md) | fixed |
@@ -304,8 +309,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An acknowledged purge is reported as not committed](bug-unpublished-receipt-denied.md) | fixed |
 | [Unread responses outside KeyValue had no budget](bug-unread-version-pages.md) | fixed |
 | [An export of release 0.1.0 could not be resumed](bug-upgrade-export-resume.md) | fixed |
+| [After the upgrade, a corrupt log stopped the node for good](bug-upgraded-log-corruption.md) | fixed |
 | [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |
 | [An estimate that found a corrupt block started no rebuild](bug-usage-unreported-corruption.md) | fixed |
+| [`verify` stopped a node that could not open a table](bug-verify-open-error-exit.md) | fixed |
 | [Abandoned version scans blocked all purges for minutes](bug-version-scan-backlog.md) | fixed |
 | [Nested holds stop the cluster's watermark](bug-watermark-limit-stall.md) | fixed |
 | [A scan with written_after pays for point-deleted rows every time](bug-written-after-latency.md) | fixed |

@@ -9,5 +9,6 @@ State: fixed
 - **Fix.** Every command that is not listed as harmless checks its raw arguments and the environment. Wrapping each flag's `Set` was the first idea,
   but it cannot tell `--name=--x` from `--name --x`, so it would leave no way to pass such a value. `--timeout` also accepts days, as the other
   durations do.
+- **Wrong guess.** `workload run` was first checked too, which broke every operating point of `benchmarks/measure`.
 - **Test.** `TestEveryChangingCommandRefusesAmbiguousFlags` iterates over all commands and flags; `TestAmbiguousPurgeDoesNotBegin`.
 - **Cost.** Scripts that override a flag by repeating it, or that set their own `TIDEMARK_` variables, must change.

@@ -9,12 +9,12 @@ import (
 	"github.com/spf13/pflag"
 )
 
-// harmlessCommands change no row, setting or node of a cluster. Every other command refuses an ambiguous
+// harmlessCommands change no user's row, setting or node of a cluster. Every other command refuses an ambiguous
 // command line or environment. An entry also covers its subcommands.
 var harmlessCommands = []string{
 	"cert list", "completion", "count", "debug", "demo", "get", "help", "hold list", "local", "node list", "purge list", "purge status",
 	"purge wait", "role list", "role wait", "scan", "seal list", "shard list", "start", "status", "upgrade status", "usage", "verify",
-	"version", "workload split-keys",
+	"version", "workload",
 }
 
 // serviceVariable matches the variables that Kubernetes defines for a Service.

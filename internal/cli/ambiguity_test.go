@@ -68,3 +68,10 @@ func TestAmbiguousPurgeDoesNotBegin(t *testing.T) {
 func TestTimeoutAcceptsDays(t *testing.T) {
 	commandRunner{t: t}.requireExit(exitSuccess, "version", "--timeout", "1d")
 }
+
+// benchmarks/measure appends its user's flags to those of an operating point.
+func TestWorkloadFlagsMayBeOverridden(t *testing.T) {
+	command, _, err := newRootCommand(&app{}).Find([]string{"workload", "run"})
+	require.NoError(t, err)
+	require.NoError(t, checkArguments(command, []string{"--rate=1", "--rate=2"}))
+}
