@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,7 +56,8 @@ type connection struct {
 	isDown atomic.Bool
 	// hasConnected is set once a session has opened its stream.
 	hasConnected atomic.Bool
-	// waitingSince is when the first request after the last response was queued, or zero.
+	// waitingSince is when the first request after the last response was queued, or zero. The arrival
+	// of a part of a response advances it.
 	waitingSince atomic.Int64
 	// isBypassed mirrors the prober. bypassedSegment is that of a call that went around the node since the last sweep.
 	isBypassed      atomic.Bool
@@ -82,7 +84,7 @@ func newConnection(client *Client, node identity.NodeID, address string) *connec
 }
 
 // newChannel returns a gRPC channel that has not connected yet.
-func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
+func (client *Client) newChannel(address string, extraOptions ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options := []grpc.DialOption{
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
@@ -95,7 +97,7 @@ func (client *Client) newChannel(address string) (*grpc.ClientConn, error) {
 	if !client.usesGRPCStream() { // The direct connections ignore HTTPS_PROXY, and every call must take the same path.
 		options = append(options, grpc.WithNoProxy())
 	}
-	return recipient.NewChannel(address, client.options.TLS, append(options, client.options.DialOptions...)...)
+	return recipient.NewChannel(address, client.options.TLS, slices.Concat(options, extraOptions, client.options.DialOptions)...)
 }
 
 func (client *Client) usesGRPCStream() bool {

@@ -27,7 +27,8 @@ type streamTransport interface {
 func (connection *connection) openTransport(ctx context.Context) (streamTransport, error) {
 	client, address, expected := connection.client, connection.address, connection.getRecipient()
 	if client.usesGRPCStream() {
-		channel, err := client.newChannel(address)
+		channel, err := client.newChannel(address, grpc.WithTransportCredentials(
+			progressCredentials{recipient.NewCredentials(address, client.options.TLS), connection.recordProgress}))
 		if err != nil {
 			return nil, err
 		}
@@ -62,11 +63,14 @@ func (connection *connection) openTransport(ctx context.Context) (streamTranspor
 	} else if _, err := io.WriteString(socket, framed.Prefix); err != nil {
 		return nil, err
 	}
-	transport := framedTransport{framed.NewConnection(stream)}
+	transport := framedTransport{framed.NewConnection(stream), connection.recordProgress}
 	return transport, transport.checkRecipient(expected)
 }
 
-type framedTransport struct{ *framed.Connection }
+type framedTransport struct {
+	*framed.Connection
+	recordProgress func()
+}
 
 func (transport framedTransport) checkRecipient(expected recipient.Identity) error {
 	// A node that refuses the connection may close it first, and its greeting tells why.
@@ -92,7 +96,7 @@ func (transport framedTransport) sendBatch(message mem.BufferSlice) error {
 func (transport framedTransport) receiveBatch(batch *receivedBatch) error {
 	length, err := transport.ReadLength()
 	if err == nil {
-		err = transport.ReadBody(batch.resizeBuffer(length))
+		err = transport.readBodyInParts(batch.resizeBuffer(length))
 	}
 	if err != nil {
 		return fmt.Errorf("the connection ended: %w", err)

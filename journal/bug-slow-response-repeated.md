@@ -1,6 +1,6 @@
 # The Go client repeats a call whose response is slow, until its deadline
 
-State: open
+State: fixed
 
 **Found by:** the project's own review; the manual or the journal admitted it.
 
@@ -10,6 +10,11 @@ TestMultiGetEnforcesItsLimits has failed in the same way under the race detector
 **Cause:** A connection counts as silent until a whole response has arrived, and only requests have an allowance for their transfer. The
 client withdraws the attempt, and the next node is as slow.
 
-**What is left:** No fix was attempted. Counting received bytes as a sign of life would remove the cause.
+**Fix:** The arrival of a part of a response restarts the connection's silence: each 16 KiB on a direct connection, and each read that is
+larger than a control frame on a gRPC stream. The get above is then sent once. A stream whose `DialOptions` replace the transport credentials
+is not observed; `Options.TLS` is.
 
-**Test:** `TestCallWithASlowResponseIsSentOnce` in `client`. It passes with or without the symptom, which depends on the machine's speed.
+**Test:** `TestPartsOfAResponseEndTheSilenceOfAGRPCStream` and `TestPartsOfAResponseEndTheSilenceOfADirectConnection` in `client`. They replace a
+test that counted attempts, whose result depended on the machine's speed.
+
+**Cost:** One reading of the clock for each part; not measured.

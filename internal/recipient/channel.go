@@ -22,15 +22,19 @@ func NewTLSConfig(config *tls.Config, address string) *tls.Config {
 	return config
 }
 
+// NewCredentials returns the transport credentials of a channel to address. tlsConfig may be nil.
+func NewCredentials(address string, tlsConfig *tls.Config) credentials.TransportCredentials {
+	if tlsConfig == nil {
+		return insecure.NewCredentials()
+	}
+	if strings.Contains(address, "%") { // gRPC derives any other server name itself.
+		tlsConfig = NewTLSConfig(tlsConfig, address)
+	}
+	return credentials.NewTLS(tlsConfig)
+}
+
 // NewChannel returns a gRPC channel to address that has not connected yet. tlsConfig may be nil.
 func NewChannel(address string, tlsConfig *tls.Config, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	transportCredentials := insecure.NewCredentials()
-	if tlsConfig != nil {
-		if strings.Contains(address, "%") { // gRPC derives any other server name itself.
-			tlsConfig = NewTLSConfig(tlsConfig, address)
-		}
-		transportCredentials = credentials.NewTLS(tlsConfig)
-	}
-	options = append([]grpc.DialOption{grpc.WithTransportCredentials(transportCredentials)}, options...)
+	options = append([]grpc.DialOption{grpc.WithTransportCredentials(NewCredentials(address, tlsConfig))}, options...)
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), options...)
 }
