@@ -1,6 +1,6 @@
 # Every change of the directory's leader restarts the repair delay
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the operator's interfaces.
 
@@ -9,6 +9,11 @@ State: open
 **Cause:** A new leader takes its own start as each node's last report. The periods of degraded and restarting nodes are lost in the same
 way.
 
-**What is left:** No fix was attempted. The node's record could store since when it has been unreachable.
+**Fix:** The node's record stores since when it has been unreachable, and its current period of degradations and restarts. A new leader
+continues both. They are wall times, so an offset between two leaders' clocks shifts a repair by as much.
 
-**Test:** `TestDeadNodeIsRepairedWhileTheDirectorysLeaderChanges` in `internal/directory`.
+**Test:** `TestDeadNodeIsRepairedWhileTheDirectorysLeaderChanges`, `TestRestartingNodeIsReplacedWhileTheDirectorysLeaderChanges` and
+`TestEndedOutageDoesNotShortenTheNextRepairDelay` in `internal/directory`.
+
+**Cost:** Two fields in a stored record. The directory writes it at the start and the end of a fault, and eight times per repair delay while a
+node stays degraded or keeps restarting.

@@ -24,8 +24,8 @@ polled while it waits, and given up after 300 ms of silence.
 
 ## Not covered
 
-Raft messages are not relayed. A follower that is cut off from its leader receives no entries, and so delays the report of
-erasures like an unreachable node. The directory's orders go straight to a shard's leader, so a move of that shard waits for the link or for a new leader. A purge's size
+Raft messages are not relayed; [the leadership moves](bug-known-cut-link.md) instead. A leader that [reaches no replica](bug-known-partial-partition.md)
+of another shard has no relay. A purge's size
 check asks the leader first, which costs 1 s if liveness does not report the cut.
 
 ## Raised timeouts hid a cut link

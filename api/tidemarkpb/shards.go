@@ -110,3 +110,12 @@ func (request *WriteRequest) FindHomePosition() (position uint32) {
 	}
 	return position
 }
+
+// ListNodes returns the nodes of all replicas.
+func (descriptor *ShardDescriptor) ListNodes() []identity.NodeID {
+	nodes := make([]identity.NodeID, len(descriptor.GetReplicas()))
+	for index, replica := range descriptor.GetReplicas() {
+		nodes[index] = replica.GetNode()
+	}
+	return nodes
+}

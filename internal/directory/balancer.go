@@ -90,8 +90,15 @@ func (balancer *balancer) run(leaders []store.ReplicaInfo) {
 	})
 	balancer.splitByLoad(shards, len(transfers) > 0 || slices.ContainsFunc(balancer.peerLoads, func(peer *directorypb.PeerLoad) bool {
 		monitor, node := balancer.options.Liveness, identity.NodeID(peer.NodeId)
-		return monitor.IsLive(node) && !monitor.IsStable(node)
+		return monitor.IsLive(node) && (!monitor.IsStable(node) ||
+			slices.ContainsFunc(shards, func(replica store.ReplicaInfo) bool { return balancer.hasFewerLinks(node, replica.Descriptor) }))
 	}))
+}
+
+// hasFewerLinks reports whether node reaches fewer of a shard's replicas than this node, and so would return its leadership.
+func (balancer *balancer) hasFewerLinks(node identity.NodeID, descriptor *pb.ShardDescriptor) bool {
+	monitor, members := balancer.options.Liveness, descriptor.ListNodes()
+	return slices.Contains(members, node) && monitor.CountUnreached(node, members) > monitor.CountUnreached(balancer.options.NodeID, members)
 }
 
 // getVoterLoad returns the mean load of the nodes that could lead a shard's halves, or the mean of all peers or of
@@ -230,7 +237,8 @@ func (balancer *balancer) planTransfers(shards []store.ReplicaInfo) []placement.
 	for _, replica := range shards {
 		if shardID := replica.Descriptor.GetShardID(); !balancer.splitting[shardID] {
 			leaderships = append(leaderships, placement.Leadership{
-				ShardID: shardID, RequestRate: balancer.meter.getRequestRate(shardID), Candidates: placement.GetVoters(replica.Descriptor),
+				ShardID: shardID, RequestRate: balancer.meter.getRequestRate(shardID),
+				Candidates: slices.DeleteFunc(placement.GetVoters(replica.Descriptor), func(node identity.NodeID) bool { return balancer.hasFewerLinks(node, replica.Descriptor) }),
 			})
 		}
 	}

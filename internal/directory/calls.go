@@ -160,6 +160,10 @@ func (directory *Directory) handleRelayRequest(from identity.NodeID, request *di
 func (directory *Directory) handleAgentRequest(_ identity.NodeID, request *directorypb.AgentRequest, respond func(*directorypb.AgentResponse)) {
 	respondWithError := func(failure *pb.Error) { respond(&directorypb.AgentResponse{Error: failure}) }
 	switch {
+	case request.RelayedNodeId != 0:
+		directory.relayAgentRequest(request, respond)
+	case request.Ping:
+		respondWithError(nil)
 	case request.GetSummary:
 		replicas := directory.options.Store.ListReplicas()
 		summary := directory.makeSummary(replicas)

@@ -25,7 +25,7 @@ func (directory *Directory) DrainNode(request *pb.DrainNodeRequest, done func(*p
 		done(newInvalidError("node %d does not exist", node))
 		return
 	}
-	directory.callAgent(node, &directorypb.AgentRequest{Drain: request}, callTimeout, func(response *directorypb.AgentResponse) {
+	directory.callAgentByAnyPath(node, &directorypb.AgentRequest{Drain: request}, callTimeout, func(response *directorypb.AgentResponse) {
 		done(response.Error)
 	})
 }

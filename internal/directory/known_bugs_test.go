@@ -1,7 +1,6 @@
 package directory_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/placement"
 )
 
@@ -75,7 +73,7 @@ func TestDeadNodeIsRepairedWhileTheDirectorysLeaderChanges(t *testing.T) {
 		cluster.moveLeadership(identity.DirectoryShardID, cluster.nodes[index%2])
 		cluster.world.RunFor(repairDelay * 2 / 3)
 	}
-	assert.Zero(knownbug.ExpectFailure(t, "repair-timer-reset"), cluster.countReplicasOn(dead))
+	assert.Zero(t, cluster.countReplicasOn(dead))
 	cluster.waitUntil("the dead node is replaced", time.Minute, func() bool { return cluster.countReplicasOn(dead) == 0 })
 }
 
@@ -96,11 +94,12 @@ func TestShardIsRepairedWithoutALinkBetweenItsLeaderAndTheDirectorys(t *testing.
 	cluster.world.SetBlocked(directoryLeader.id, shardLeader.id, true)
 	cluster.world.SetBlocked(shardLeader.id, directoryLeader.id, true)
 	cluster.killNodes(dead)
-	cluster.world.RunFor(12 * repairDelay)
-	require.True(t, directoryLeader.Directory.IsLeader())
-	assert.False(knownbug.ExpectFailure(t, "repair-order-unrelayed"), slices.Contains(placement.GetVoters(cluster.listDescriptors()[1]), dead.id))
-
-	cluster.world.Heal()
+	generation := shardLeader.Store.GetRoute(shardID).Shard.Generation
+	// If a repair puts both ends of the link in one shard, its leadership moves, which would hide a lost order.
+	cluster.waitUntil("the order has arrived", 12*repairDelay, func() bool {
+		require.True(t, directoryLeader.Directory.IsLeader())
+		return shardLeader.Store.GetRoute(shardID).Shard.Generation > generation
+	})
 	cluster.waitUntil("the dead node is replaced", time.Minute, func() bool { return cluster.countReplicasOn(dead) == 0 })
 }
 

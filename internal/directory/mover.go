@@ -73,6 +73,7 @@ func newMover(service *service) *mover {
 
 func (mover *mover) runTick() {
 	now := mover.options.Loop.GetMonotonicTime()
+	mover.storeFaults()
 	maps.DeleteFunc(mover.orders, func(_ identity.ShardID, order sentOrder) bool { return order.repeatTime <= now })
 	for _, shardID := range slices.Sorted(maps.Keys(mover.moves)) {
 		mover.advanceMove(shardID)
@@ -232,7 +233,7 @@ func (mover *mover) sendOrder(descriptor *pb.ShardDescriptor, order *directorypb
 	order.ShardId, order.Generation = descriptor.Id, descriptor.Generation
 	sent := sentOrder{generation: descriptor.Generation, repeatTime: mover.options.Loop.GetMonotonicTime() + orderRepeatDelay}
 	mover.orders[shardID] = sent
-	mover.directory.callAgent(leader, &directorypb.AgentRequest{Order: order}, orderRepeatDelay, func(response *directorypb.AgentResponse) {
+	mover.directory.callAgentByAnyPath(leader, &directorypb.AgentRequest{Order: order}, orderRepeatDelay, func(response *directorypb.AgentResponse) {
 		if response.Error != nil && mover.orders[shardID] == sent {
 			mover.options.Logger.Debug("shard order failed", "shard", shardID, "node", leader, "error", response.Error)
 			delete(mover.orders, shardID)

@@ -17,6 +17,8 @@ type faultPeriod struct {
 	// firstTime and lastTime are those of the reports, and endTime is when the series ends unless another follows.
 	firstTime, lastTime, endTime time.Duration
 	hasRestarted                 bool
+	// storedTime is the lastTime that the node's record holds.
+	storedTime time.Duration
 }
 
 // observeFaults runs before summary replaces the node's previous one.
@@ -30,7 +32,19 @@ func (service *service) observeFaults(state *nodeState, summary *directorypb.Nod
 		*faults = faultPeriod{firstTime: now}
 	}
 	faults.lastTime, faults.hasRestarted = now, faults.hasRestarted || hasRestarted
-	faults.endTime = now + max(liveness.Probation, service.options.Tuning.RepairDelay/recoveryDivisor)
+	faults.endTime = now + service.getRecoveryDuration()
+}
+
+func (service *service) getRecoveryDuration() time.Duration {
+	return max(liveness.Probation, service.options.Tuning.RepairDelay/recoveryDivisor)
+}
+
+// getSilence returns the time since the node's last report to any service.
+func (state *nodeState) getSilence(now time.Duration) time.Duration {
+	if state.summary != nil {
+		return now - state.reportTime
+	}
+	return now - state.reportTime + state.earlierSilence
 }
 
 // needsReplacement reports whether a node has been unreachable, degraded or restarting for the repair delay. A node
@@ -38,7 +52,7 @@ func (service *service) observeFaults(state *nodeState, summary *directorypb.Nod
 // only if five healthy nodes remain.
 func (service *service) needsReplacement(id identity.NodeID, hasLostCopysets bool) bool {
 	state, now, delay := service.nodes[id], service.options.Loop.GetMonotonicTime(), service.options.Tuning.RepairDelay
-	if service.getSummary(id) == nil && (now-state.reportTime > delay || hasLostCopysets) {
+	if service.getSummary(id) == nil && (state.getSilence(now) > delay || hasLostCopysets) {
 		return true
 	}
 	duration := state.faults.lastTime - state.faults.firstTime

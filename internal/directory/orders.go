@@ -34,13 +34,15 @@ func (directory *Directory) orderLeader(prepare func() (*pb.Route, *directorypb.
 			done(nil)
 			return
 		}
-		node := call.retry.SelectNode(route, directory.options.Liveness.IsLive)
+		node := call.retry.SelectNode(route, func(node identity.NodeID) bool {
+			return node == identity.NodeID(route.GetLeaderNodeId()) || directory.options.Liveness.IsLive(node)
+		})
 		if node == 0 {
 			finishAttempt(routing.NewNoNodeError(route))
 			return
 		}
 		order.ShardId, order.Generation = route.Shard.Id, route.Shard.Generation
-		directory.callAgent(node, &directorypb.AgentRequest{Order: order}, callTimeout, func(response *directorypb.AgentResponse) {
+		directory.callAgentByAnyPath(node, &directorypb.AgentRequest{Order: order}, callTimeout, func(response *directorypb.AgentResponse) {
 			finishAttempt(response.Error)
 		})
 	}

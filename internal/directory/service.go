@@ -370,7 +370,7 @@ func (service *service) applyRecord(record *directorypb.Record) {
 		service.nodesByToken[node.Token] = id
 		service.options.Transport.SetAddress(id, node.Address)
 		if service.nodes[id] == nil {
-			service.nodes[id] = &nodeState{reportTime: service.options.Loop.GetMonotonicTime()}
+			service.nodes[id] = service.newNodeState(node)
 		}
 	}
 	if record.Shard != nil {

@@ -23,6 +23,8 @@ type nodeState struct {
 	firstEpoch uint64
 	// reportTime is, before the first report, when the service learned of the node.
 	reportTime time.Duration
+	// earlierSilence is, before the first report, for how long the node had been unreachable at reportTime.
+	earlierSilence time.Duration
 	// sentSequence is the last record of the latest complete feed.
 	sentSequence uint64
 	// recordSequence is the last record that the node had when it made the report.
@@ -85,6 +87,9 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 		return
 	}
 	service.observeFaults(state, report.Summary)
+	if report.Summary.IsDiskFull && !state.summary.GetIsDiskFull() { // A copy to the node must end before it makes a voter.
+		service.mover.nextPlanTime = 0
+	}
 	state.summary, state.erasure, state.reportTime = report.Summary, report.Erasure, service.options.Loop.GetMonotonicTime()
 	if report.Erasure.GetServiceId() != service.id {
 		state.erasure = nil

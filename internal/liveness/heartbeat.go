@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // Restriction is a set of reasons why a node must not lead.
@@ -35,7 +36,8 @@ func (restrictions Restriction) ListNames() (names []string) {
 	return names
 }
 
-const heartbeatBytes = 100
+// heartbeatBytes is the size of a heartbeat without unreachedNodes.
+const heartbeatBytes = 102
 
 // heartbeat is the only message of the protocol. Later versions may append fields.
 type heartbeat struct {
@@ -51,6 +53,8 @@ type heartbeat struct {
 	// silence is holdDelay without the time for which the sender was paused.
 	silence time.Duration
 	report  healthReport
+	// unreachedNodes are the sender's peers that are down, or have just come up.
+	unreachedNodes []identity.NodeID
 }
 
 func (message heartbeat) appendEncoded(buffer []byte) []byte {
@@ -67,7 +71,12 @@ func (message heartbeat) appendEncoded(buffer []byte) []byte {
 	} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, uint64(value))
 	}
-	return binary.LittleEndian.AppendUint16(buffer, report.downCount)
+	buffer = binary.LittleEndian.AppendUint16(buffer, report.downCount)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(message.unreachedNodes)))
+	for _, node := range message.unreachedNodes {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(node))
+	}
+	return buffer
 }
 
 func decodeHeartbeat(payload []byte) (heartbeat, bool) {
@@ -89,6 +98,13 @@ func decodeHeartbeat(payload []byte) (heartbeat, bool) {
 			recent:    latencies{readDuration(74), readDuration(82), readDuration(90)},
 			downCount: binary.LittleEndian.Uint16(payload[98:]),
 		},
+	}
+	endOffset := heartbeatBytes + 4*int(binary.LittleEndian.Uint16(payload[100:]))
+	if len(payload) < endOffset {
+		return heartbeat{}, false
+	}
+	for offset := heartbeatBytes; offset < endOffset; offset += 4 {
+		message.unreachedNodes = append(message.unreachedNodes, identity.NodeID(binary.LittleEndian.Uint32(payload[offset:])))
 	}
 	return message, message.silence >= 0
 }

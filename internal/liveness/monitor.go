@@ -94,6 +94,10 @@ type peer struct {
 	delayedTime, slowTime time.Duration
 	// upTime is this node's uptime when the peer last came up, restarted or became degraded, or zero.
 	upTime time.Duration
+	// changeTime is when isLive last changed.
+	changeTime time.Duration
+	// unreachedNodes is that of the last heartbeat.
+	unreachedNodes []identity.NodeID
 	// wallOrigin is the peer's wall time at local monotonic time zero, or zero if unknown.
 	wallOrigin hlc.Timestamp
 }
@@ -113,6 +117,7 @@ type Monitor struct {
 	buffer       []byte
 	wallTimes    []hlc.Timestamp
 	durations    []time.Duration
+	links        links
 }
 
 // New starts a monitor and registers it on transport.ChannelLiveness.
@@ -135,7 +140,7 @@ func (monitor *Monitor) Watch(node identity.NodeID) {
 	}
 	if monitor.peers[node] == nil {
 		now := monitor.getActiveTime()
-		monitor.peers[node] = &peer{node: node, isLive: true, heardAt: now, confirmedAt: now}
+		monitor.peers[node] = &peer{node: node, isLive: true, heardAt: now, confirmedAt: now, changeTime: distantPast}
 		monitor.sortPeers()
 	}
 	state := monitor.peers[node]
@@ -251,6 +256,7 @@ func (monitor *Monitor) runTick() {
 	restrictions := monitor.restrictions&RestrictionDraining | monitor.updateHealth(stall)
 	monitor.expirePeers()
 	monitor.publishDelays()
+	monitor.updateLinks()
 	monitor.updateClockReference()
 	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
 		restrictions |= RestrictionClockOffset
@@ -328,7 +334,7 @@ func (monitor *Monitor) setLive(state *peer, isLive bool) {
 	if state.isLive == isLive {
 		return
 	}
-	state.isLive = isLive
+	state.isLive, state.changeTime = isLive, monitor.getActiveTime()
 	if isLive {
 		state.upTime = monitor.getUptime()
 		monitor.options.Logger.Info("peer is up", "peer", state.node)
@@ -361,13 +367,14 @@ func (monitor *Monitor) sendHeartbeats() {
 
 func (monitor *Monitor) sendHeartbeat(state *peer, isPeriodic bool) {
 	message := heartbeat{
-		isPeriodic:   isPeriodic,
-		restrictions: monitor.restrictions,
-		wallTime:     hlc.FromTime(monitor.options.Loop.GetWallTime()),
-		sendTime:     monitor.options.Loop.GetMonotonicTime(),
-		holdDelay:    -1,
-		silence:      -distantPast,
-		report:       monitor.health.report,
+		isPeriodic:     isPeriodic,
+		restrictions:   monitor.restrictions,
+		wallTime:       hlc.FromTime(monitor.options.Loop.GetWallTime()),
+		sendTime:       monitor.options.Loop.GetMonotonicTime(),
+		holdDelay:      -1,
+		silence:        -distantPast,
+		report:         monitor.health.report,
+		unreachedNodes: monitor.links.unreachedNodes,
 	}
 	if state.hasEcho {
 		message.echoTime, message.holdDelay = state.echoTime, message.sendTime-state.arrivalTime
@@ -396,7 +403,7 @@ func (monitor *Monitor) receiveHeartbeat(from identity.NodeID, payload []byte) {
 	wasSilent := hasRestarted || !state.hasEcho || now-state.heardAt >= Timeout
 	haveRestrictionsChanged := state.restrictions != message.restrictions
 	state.bootID, state.restrictions = bootID, message.restrictions
-	state.report = message.report
+	state.report, state.unreachedNodes = message.report, message.unreachedNodes
 	state.heardAt, state.confirmedAt = now, max(state.confirmedAt, now-message.silence)
 	state.hasEcho, state.echoTime, state.arrivalTime = true, message.sendTime, arrivalTime
 	monitor.estimateClock(state, message, arrivalTime)

@@ -96,6 +96,7 @@ func Start(config Config) (*Node, error) {
 	if node.Store, err = store.Open(node.makeStoreOptions(config)); err != nil {
 		return nil, err
 	}
+	node.Liveness.SetOutageCallback(node.Store.TransferAroundCutLinks)
 	node.Coordinator = coordinator.New(coordinator.Options{
 		NodeID: nodeID, Loop: config.Loop, Clock: config.Clock, Random: config.Random, Logger: config.Logger, Store: node.Store,
 		Endpoint: node.Endpoint, Liveness: node.Liveness, Routes: node.Routes, DirectoryRoutes: node.DirectoryRoutes,

@@ -113,6 +113,36 @@ func (leadership *leadership) transferIfIneligible() {
 	}
 }
 
+// TransferAroundCutLink makes a leader hand over to the voter that reaches the most replicas, if that is more than it reaches
+// itself. Raft messages are not relayed, so a replica without a link to the leader can neither serve reads nor erase.
+func (replica *Replica) TransferAroundCutLink() {
+	leadership, monitor := replica.leadership, replica.host.Liveness
+	if replica.isClosed || leadership == nil || replica.host.Loop.GetMonotonicTime() < leadership.nextTransferTime {
+		return
+	}
+	// A successor must miss at most maxCount replicas.
+	members, maxCount := replica.state.Descriptor.ListNodes(), -1
+	for _, member := range members {
+		if monitor.HasOutage(member) {
+			maxCount++
+		}
+	}
+	var target *follower
+	for _, follower := range leadership.followers {
+		count := monitor.CountUnreached(follower.ID.GetNode(), members)
+		if count > maxCount || !leadership.canSucceed(follower) || follower.isLagging || follower.diskFlags&flagNoWrites != 0 {
+			continue
+		}
+		if target == nil || count < maxCount || leadership.isBetterSuccessor(follower, target) {
+			target, maxCount = follower, count
+		}
+	}
+	if target != nil {
+		replica.requestTick()
+		_ = replica.TransferLeadership(target.ID.GetNode()) // The next call tries again.
+	}
+}
+
 // acceptsTransfer reports whether Raft may step a TimeoutNow. One that has no effect blocks the leader's
 // writes until the transfer times out, so a node that has just begun to drain accepts it.
 func (elector *elector) acceptsTransfer() bool {

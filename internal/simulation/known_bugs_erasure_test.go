@@ -27,7 +27,7 @@ func TestPurgeIsErasedWithoutTheLinkBetweenALeaderAndAFollower(t *testing.T) {
 		scenario.putKey(1, 1)
 		scenario.cutLink(scenario.machines[1], scenario.machines[2])
 		receipt := scenario.purgeKeys(1, 2)
-		assert.True(knownbug.ExpectFailure(scenario.t, "known-cut-link"), scenario.isErasedAfter(receipt, scenario.erasureDeadline))
+		assert.True(scenario.t, scenario.isErasedAfter(receipt, scenario.erasureDeadline))
 		scenario.world.Heal()
 		scenario.requireErasure(receipt)
 	})

@@ -123,12 +123,10 @@ func (cluster *cluster) runExtraRounds() {
 // runWithFaultyMinority gives two nodes one lasting fault each, and requires a purge and a scan of
 // every shard to succeed before those faults end.
 func (cluster *cluster) runWithFaultyMinority() {
-	var faults []Fault
 	var repairs []func()
 	for _, index := range cluster.random.Perm(cluster.machineCount)[:2] {
 		fault := drawElement(cluster.random,
 			FaultKill, FaultPowerLoss, FaultPause, FaultIsolation, FaultClockJump, FaultSlowDisk, FaultPartition, faultDegradation)
-		faults = append(faults, fault)
 		cluster.world.Schedule(drawDuration(cluster.random, time.Millisecond, cluster.loadDuration), func() {
 			if target := cluster.machines[index]; target.node != nil {
 				repairs = append(repairs, injectLastingFault(target, fault))
@@ -138,12 +136,10 @@ func (cluster *cluster) runWithFaultyMinority() {
 	cluster.runFor(cluster.loadDuration)
 	client := cluster.newClient(false, 10*time.Second)
 	cluster.requireServingShards()
-	cluster.lastingFaults = faults
 	cluster.requireSuccess("a purge with two faulty nodes", func(done func(*pb.Error)) {
 		client.runWrite(&pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(keyspan.Span{})}}, cutoffFromClient, done)
 	})
 	cluster.requireSuccess("a scan with two faulty nodes", func(done func(*pb.Error)) { client.runRead(newFullScan(0), done) })
-	cluster.lastingFaults = nil
 	for _, repair := range repairs {
 		repair()
 	}

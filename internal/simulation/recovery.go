@@ -71,7 +71,7 @@ func newFullScan(readTimestamp uint64) *pb.Request {
 // requireProgress fails the run unless findProblem returns nil within progressTimeout.
 func (cluster *cluster) requireProgress(findProblem func() error) {
 	if !cluster.waitUntil(func() bool { return findProblem() == nil }, progressTimeout) && cluster.failure == nil {
-		cluster.reportStall(findProblem)
+		cluster.reportFailure("no progress: %w\n%s", findProblem(), cluster.describeReplicas())
 	}
 }
 

@@ -44,12 +44,24 @@ func (scenario *scenario) callAcrossShards() {
 	scenario.purgeAll()
 }
 
+// drainOthers leaves no successor to the leaders at the ends of a cut link, so that their calls need a relay for as long as it is cut.
+func (scenario *scenario) drainOthers(left, right *machine) {
+	for _, machine := range scenario.machines {
+		if machine != left && machine != right {
+			require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+				machine.process.Post(func() { machine.node.Directory.Drain(true, done) })
+			}))
+		}
+	}
+}
+
 // linkCut blocks some traffic between the leaders of a home shard and of a participant.
 type linkCut func(scenario *scenario, home, participant identity.NodeID)
 
 func (scenario *scenario) requireRelays(home, participant *machine, cutLink linkCut) {
 	scenario.transferLeader(firstShard, home)
 	scenario.transferLeader(firstShard+1, participant)
+	scenario.drainOthers(home, participant)
 	cutLink(scenario, home.id, participant.id)
 	scenario.client = scenario.newClient(true, 12*time.Second)
 	scenario.callAcrossShards()
@@ -109,6 +121,21 @@ func TestCrossShardWritesCompleteWithoutTheLinkBetweenTheirLeaders(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestCrossShardWritesCompleteWhileLeadershipsLeaveACutLink(t *testing.T) {
+	runScenario(t, func(parameters *parameters) { parameters.shardCount = 2 }, func(scenario *scenario) {
+		home, participant := scenario.machines[0], scenario.machines[1]
+		scenario.transferLeader(firstShard, home)
+		scenario.transferLeader(firstShard+1, participant)
+		scenario.cutLink(home, participant)
+		scenario.client = scenario.newClient(true, 12*time.Second)
+		for range 25 {
+			scenario.callAcrossShards()
+			scenario.runFor(200 * time.Millisecond)
+		}
+		require.Zero(scenario.t, home.countDataLeaderships()+participant.countDataLeaderships())
+	})
 }
 
 // cutLinkToDirectoryLeader returns the leader, which is the second machine.

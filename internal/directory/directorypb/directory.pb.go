@@ -171,8 +171,12 @@ type NodeRecord struct {
 	Retention *RetentionFlags `protobuf:"bytes,9,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The cluster's next_node_id when regressed_watermarks was last written.
 	RegressionNextNodeId uint32 `protobuf:"varint,50,opt,name=regression_next_node_id,json=regressionNextNodeId,proto3" json:"regression_next_node_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The time of an active node's last report, while it is unreachable. The repair delay counts from it.
+	UnreachableTimestamp uint64 `protobuf:"fixed64,60,opt,name=unreachable_timestamp,json=unreachableTimestamp,proto3" json:"unreachable_timestamp,omitempty"`
+	// Unset once the period has ended.
+	Faults        *FaultPeriod `protobuf:"bytes,61,opt,name=faults,proto3" json:"faults,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -275,6 +279,82 @@ func (x *NodeRecord) GetRegressionNextNodeId() uint32 {
 	return 0
 }
 
+func (x *NodeRecord) GetUnreachableTimestamp() uint64 {
+	if x != nil {
+		return x.UnreachableTimestamp
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetFaults() *FaultPeriod {
+	if x != nil {
+		return x.Faults
+	}
+	return nil
+}
+
+// FaultPeriod is a series of reports in which an active node was degraded or newly restarted.
+type FaultPeriod struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FirstTimestamp uint64                 `protobuf:"fixed64,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	// It may lag the last such report by an eighth of the repair delay.
+	LastTimestamp uint64 `protobuf:"fixed64,2,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	HasRestarted  bool   `protobuf:"varint,3,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FaultPeriod) Reset() {
+	*x = FaultPeriod{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FaultPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FaultPeriod) ProtoMessage() {}
+
+func (x *FaultPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FaultPeriod.ProtoReflect.Descriptor instead.
+func (*FaultPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FaultPeriod) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *FaultPeriod) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
+func (x *FaultPeriod) GetHasRestarted() bool {
+	if x != nil {
+		return x.HasRestarted
+	}
+	return false
+}
+
 // EndedRegression says that purges committed above erased_through may have been on a disk until end_timestamp.
 type EndedRegression struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +366,7 @@ type EndedRegression struct {
 
 func (x *EndedRegression) Reset() {
 	*x = EndedRegression{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +378,7 @@ func (x *EndedRegression) String() string {
 func (*EndedRegression) ProtoMessage() {}
 
 func (x *EndedRegression) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +391,7 @@ func (x *EndedRegression) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRegression.ProtoReflect.Descriptor instead.
 func (*EndedRegression) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EndedRegression) GetErasedThrough() uint64 {
@@ -339,7 +419,7 @@ type RetentionFlags struct {
 
 func (x *RetentionFlags) Reset() {
 	*x = RetentionFlags{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +431,7 @@ func (x *RetentionFlags) String() string {
 func (*RetentionFlags) ProtoMessage() {}
 
 func (x *RetentionFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +444,7 @@ func (x *RetentionFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionFlags.ProtoReflect.Descriptor instead.
 func (*RetentionFlags) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetentionFlags) GetHistoryNanoseconds() int64 {
@@ -394,7 +474,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +486,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +499,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Watermarks) GetBase() uint64 {
@@ -446,7 +526,7 @@ type SpanWatermark struct {
 
 func (x *SpanWatermark) Reset() {
 	*x = SpanWatermark{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +538,7 @@ func (x *SpanWatermark) String() string {
 func (*SpanWatermark) ProtoMessage() {}
 
 func (x *SpanWatermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +551,7 @@ func (x *SpanWatermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanWatermark.ProtoReflect.Descriptor instead.
 func (*SpanWatermark) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpanWatermark) GetSpan() *tidemarkpb.Span {
@@ -499,7 +579,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +591,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +604,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Setting) GetName() string {
@@ -560,7 +640,7 @@ type ClusterRecord struct {
 
 func (x *ClusterRecord) Reset() {
 	*x = ClusterRecord{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +652,7 @@ func (x *ClusterRecord) String() string {
 func (*ClusterRecord) ProtoMessage() {}
 
 func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +665,7 @@ func (x *ClusterRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterRecord.ProtoReflect.Descriptor instead.
 func (*ClusterRecord) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterRecord) GetVersion() uint32 {
@@ -657,7 +737,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +749,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +762,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetSequence() uint64 {
@@ -748,7 +828,7 @@ type FenceLog struct {
 
 func (x *FenceLog) Reset() {
 	*x = FenceLog{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +840,7 @@ func (x *FenceLog) String() string {
 func (*FenceLog) ProtoMessage() {}
 
 func (x *FenceLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +853,7 @@ func (x *FenceLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceLog.ProtoReflect.Descriptor instead.
 func (*FenceLog) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FenceLog) GetTokens() []uint64 {
@@ -820,7 +900,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +912,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +925,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Change) GetFence() *tidemarkpb.Fence {
@@ -885,7 +965,7 @@ type CopysetList struct {
 
 func (x *CopysetList) Reset() {
 	*x = CopysetList{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +977,7 @@ func (x *CopysetList) String() string {
 func (*CopysetList) ProtoMessage() {}
 
 func (x *CopysetList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +990,7 @@ func (x *CopysetList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopysetList.ProtoReflect.Descriptor instead.
 func (*CopysetList) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CopysetList) GetCopysets() []*Copyset {
@@ -929,7 +1009,7 @@ type Copyset struct {
 
 func (x *Copyset) Reset() {
 	*x = Copyset{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1021,7 @@ func (x *Copyset) String() string {
 func (*Copyset) ProtoMessage() {}
 
 func (x *Copyset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1034,7 @@ func (x *Copyset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copyset.ProtoReflect.Descriptor instead.
 func (*Copyset) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copyset) GetNodeIds() []uint32 {
@@ -978,7 +1058,7 @@ type CacheFile struct {
 
 func (x *CacheFile) Reset() {
 	*x = CacheFile{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1070,7 @@ func (x *CacheFile) String() string {
 func (*CacheFile) ProtoMessage() {}
 
 func (x *CacheFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1083,7 @@ func (x *CacheFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheFile.ProtoReflect.Descriptor instead.
 func (*CacheFile) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CacheFile) GetSequence() uint64 {
@@ -1038,7 +1118,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1130,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1143,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seed) GetRoute() *tidemarkpb.Route {
@@ -1092,7 +1172,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1184,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1197,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Registration) GetClusterId() uint64 {
@@ -1172,7 +1252,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1264,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1277,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeSummary) GetNodeId() uint32 {
@@ -1315,7 +1395,7 @@ type VerifiedReplica struct {
 
 func (x *VerifiedReplica) Reset() {
 	*x = VerifiedReplica{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1407,7 @@ func (x *VerifiedReplica) String() string {
 func (*VerifiedReplica) ProtoMessage() {}
 
 func (x *VerifiedReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1420,7 @@ func (x *VerifiedReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifiedReplica.ProtoReflect.Descriptor instead.
 func (*VerifiedReplica) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifiedReplica) GetShardId() uint64 {
@@ -1369,7 +1449,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1461,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1474,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardUsage) GetShardId() uint64 {
@@ -1429,7 +1509,7 @@ type LeaderHint struct {
 
 func (x *LeaderHint) Reset() {
 	*x = LeaderHint{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1521,7 @@ func (x *LeaderHint) String() string {
 func (*LeaderHint) ProtoMessage() {}
 
 func (x *LeaderHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[20]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1534,7 @@ func (x *LeaderHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHint.ProtoReflect.Descriptor instead.
 func (*LeaderHint) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderHint) GetShardId() uint64 {
@@ -1494,7 +1574,7 @@ type ErasureReport struct {
 
 func (x *ErasureReport) Reset() {
 	*x = ErasureReport{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1586,7 @@ func (x *ErasureReport) String() string {
 func (*ErasureReport) ProtoMessage() {}
 
 func (x *ErasureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[21]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1599,7 @@ func (x *ErasureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureReport.ProtoReflect.Descriptor instead.
 func (*ErasureReport) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{21}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ErasureReport) GetEpoch() uint64 {
@@ -1580,7 +1660,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1672,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[22]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1685,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{22}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Report) GetSummary() *NodeSummary {
@@ -1727,7 +1807,7 @@ type ErasureEvidence struct {
 
 func (x *ErasureEvidence) Reset() {
 	*x = ErasureEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1819,7 @@ func (x *ErasureEvidence) String() string {
 func (*ErasureEvidence) ProtoMessage() {}
 
 func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[23]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1832,7 @@ func (x *ErasureEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureEvidence.ProtoReflect.Descriptor instead.
 func (*ErasureEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{23}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ErasureEvidence) GetCluster() *Watermarks {
@@ -1789,7 +1869,7 @@ type NodeEvidence struct {
 
 func (x *NodeEvidence) Reset() {
 	*x = NodeEvidence{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1881,7 @@ func (x *NodeEvidence) String() string {
 func (*NodeEvidence) ProtoMessage() {}
 
 func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[24]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1894,7 @@ func (x *NodeEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeEvidence.ProtoReflect.Descriptor instead.
 func (*NodeEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{24}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeEvidence) GetNodeId() uint32 {
@@ -1849,7 +1929,7 @@ type PeerLoad struct {
 
 func (x *PeerLoad) Reset() {
 	*x = PeerLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1941,7 @@ func (x *PeerLoad) String() string {
 func (*PeerLoad) ProtoMessage() {}
 
 func (x *PeerLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[25]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1954,7 @@ func (x *PeerLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLoad.ProtoReflect.Descriptor instead.
 func (*PeerLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{25}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerLoad) GetNodeId() uint32 {
@@ -1911,7 +1991,7 @@ type ClusterLoad struct {
 
 func (x *ClusterLoad) Reset() {
 	*x = ClusterLoad{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2003,7 @@ func (x *ClusterLoad) String() string {
 func (*ClusterLoad) ProtoMessage() {}
 
 func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[26]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2016,7 @@ func (x *ClusterLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterLoad.ProtoReflect.Descriptor instead.
 func (*ClusterLoad) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{26}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClusterLoad) GetNodeCount() uint32 {
@@ -1992,7 +2072,7 @@ type Feed struct {
 
 func (x *Feed) Reset() {
 	*x = Feed{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2084,7 @@ func (x *Feed) String() string {
 func (*Feed) ProtoMessage() {}
 
 func (x *Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[27]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2097,7 @@ func (x *Feed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feed.ProtoReflect.Descriptor instead.
 func (*Feed) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{27}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Feed) GetServiceId() uint64 {
@@ -2108,7 +2188,7 @@ type SetSettingRequest struct {
 
 func (x *SetSettingRequest) Reset() {
 	*x = SetSettingRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2200,7 @@ func (x *SetSettingRequest) String() string {
 func (*SetSettingRequest) ProtoMessage() {}
 
 func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[28]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2213,7 @@ func (x *SetSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{28}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetSettingRequest) GetSetting() *Setting {
@@ -2180,7 +2260,7 @@ type ServiceRequest struct {
 
 func (x *ServiceRequest) Reset() {
 	*x = ServiceRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2272,7 @@ func (x *ServiceRequest) String() string {
 func (*ServiceRequest) ProtoMessage() {}
 
 func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[29]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2285,7 @@ func (x *ServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRequest.ProtoReflect.Descriptor instead.
 func (*ServiceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{29}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ServiceRequest) GetReport() *Report {
@@ -2344,7 +2424,7 @@ type ServiceResponse struct {
 
 func (x *ServiceResponse) Reset() {
 	*x = ServiceResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2436,7 @@ func (x *ServiceResponse) String() string {
 func (*ServiceResponse) ProtoMessage() {}
 
 func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[30]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2449,7 @@ func (x *ServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceResponse.ProtoReflect.Descriptor instead.
 func (*ServiceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{30}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ServiceResponse) GetError() *tidemarkpb.Error {
@@ -2508,7 +2588,7 @@ type ShardOrder struct {
 
 func (x *ShardOrder) Reset() {
 	*x = ShardOrder{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2600,7 @@ func (x *ShardOrder) String() string {
 func (*ShardOrder) ProtoMessage() {}
 
 func (x *ShardOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[31]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2613,7 @@ func (x *ShardOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardOrder.ProtoReflect.Descriptor instead.
 func (*ShardOrder) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{31}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardOrder) GetShardId() uint64 {
@@ -2610,7 +2690,7 @@ type LeadershipOffer struct {
 
 func (x *LeadershipOffer) Reset() {
 	*x = LeadershipOffer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2702,7 @@ func (x *LeadershipOffer) String() string {
 func (*LeadershipOffer) ProtoMessage() {}
 
 func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[32]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2715,7 @@ func (x *LeadershipOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeadershipOffer.ProtoReflect.Descriptor instead.
 func (*LeadershipOffer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{32}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LeadershipOffer) GetSource() *PeerLoad {
@@ -2652,20 +2732,24 @@ func (x *LeadershipOffer) GetShards() []*ShardUsage {
 	return nil
 }
 
-// AgentRequest is a call to any node. Exactly one field is set.
+// AgentRequest is a call to any node. Exactly one field is set, apart from relayed_node_id.
 type AgentRequest struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	GetSummary    bool                         `protobuf:"varint,1,opt,name=get_summary,json=getSummary,proto3" json:"get_summary,omitempty"`
-	Order         *ShardOrder                  `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	Offer         *LeadershipOffer             `protobuf:"bytes,3,opt,name=offer,proto3" json:"offer,omitempty"`
-	Drain         *tidemarkpb.DrainNodeRequest `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	state      protoimpl.MessageState       `protogen:"open.v1"`
+	GetSummary bool                         `protobuf:"varint,1,opt,name=get_summary,json=getSummary,proto3" json:"get_summary,omitempty"`
+	Order      *ShardOrder                  `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	Offer      *LeadershipOffer             `protobuf:"bytes,3,opt,name=offer,proto3" json:"offer,omitempty"`
+	Drain      *tidemarkpb.DrainNodeRequest `protobuf:"bytes,4,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Only respond.
+	Ping bool `protobuf:"varint,60,opt,name=ping,proto3" json:"ping,omitempty"`
+	// If set, the recipient passes the request on to this node.
+	RelayedNodeId uint32 `protobuf:"varint,61,opt,name=relayed_node_id,json=relayedNodeId,proto3" json:"relayed_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AgentRequest) Reset() {
 	*x = AgentRequest{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2761,7 @@ func (x *AgentRequest) String() string {
 func (*AgentRequest) ProtoMessage() {}
 
 func (x *AgentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[33]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2774,7 @@ func (x *AgentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentRequest.ProtoReflect.Descriptor instead.
 func (*AgentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{33}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AgentRequest) GetGetSummary() bool {
@@ -2721,6 +2805,20 @@ func (x *AgentRequest) GetDrain() *tidemarkpb.DrainNodeRequest {
 	return nil
 }
 
+func (x *AgentRequest) GetPing() bool {
+	if x != nil {
+		return x.Ping
+	}
+	return false
+}
+
+func (x *AgentRequest) GetRelayedNodeId() uint32 {
+	if x != nil {
+		return x.RelayedNodeId
+	}
+	return 0
+}
+
 type AgentResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Error            *tidemarkpb.Error      `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -2732,7 +2830,7 @@ type AgentResponse struct {
 
 func (x *AgentResponse) Reset() {
 	*x = AgentResponse{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2842,7 @@ func (x *AgentResponse) String() string {
 func (*AgentResponse) ProtoMessage() {}
 
 func (x *AgentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[34]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2855,7 @@ func (x *AgentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentResponse.ProtoReflect.Descriptor instead.
 func (*AgentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{34}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AgentResponse) GetError() *tidemarkpb.Error {
@@ -2796,7 +2894,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x9e\x03\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2809,7 +2907,13 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tis_erased\x18\a \x01(\bR\bisErased\x12T\n" +
 	"\x14regressed_watermarks\x18\b \x01(\v2!.tidemark.directory.v1.WatermarksR\x13regressedWatermarks\x12C\n" +
 	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x125\n" +
-	"\x17regression_next_node_id\x182 \x01(\rR\x14regressionNextNodeId\"]\n" +
+	"\x17regression_next_node_id\x182 \x01(\rR\x14regressionNextNodeId\x123\n" +
+	"\x15unreachable_timestamp\x18< \x01(\x06R\x14unreachableTimestamp\x12:\n" +
+	"\x06faults\x18= \x01(\v2\".tidemark.directory.v1.FaultPeriodR\x06faults\"\x82\x01\n" +
+	"\vFaultPeriod\x12'\n" +
+	"\x0ffirst_timestamp\x18\x01 \x01(\x06R\x0efirstTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x02 \x01(\x06R\rlastTimestamp\x12#\n" +
+	"\rhas_restarted\x18\x03 \x01(\bR\fhasRestarted\"]\n" +
 	"\x0fEndedRegression\x12%\n" +
 	"\x0eerased_through\x18\x01 \x01(\x06R\rerasedThrough\x12#\n" +
 	"\rend_timestamp\x18\x02 \x01(\x06R\fendTimestamp\"\x83\x01\n" +
@@ -3026,13 +3130,15 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x85\x01\n" +
 	"\x0fLeadershipOffer\x127\n" +
 	"\x06source\x18\x01 \x01(\v2\x1f.tidemark.directory.v1.PeerLoadR\x06source\x129\n" +
-	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\xdb\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2!.tidemark.directory.v1.ShardUsageR\x06shards\"\x97\x02\n" +
 	"\fAgentRequest\x12\x1f\n" +
 	"\vget_summary\x18\x01 \x01(\bR\n" +
 	"getSummary\x127\n" +
 	"\x05order\x18\x02 \x01(\v2!.tidemark.directory.v1.ShardOrderR\x05order\x12<\n" +
 	"\x05offer\x18\x03 \x01(\v2&.tidemark.directory.v1.LeadershipOfferR\x05offer\x123\n" +
-	"\x05drain\x18\x04 \x01(\v2\x1d.tidemark.v1.DrainNodeRequestR\x05drain\"\xa5\x01\n" +
+	"\x05drain\x18\x04 \x01(\v2\x1d.tidemark.v1.DrainNodeRequestR\x05drain\x12\x12\n" +
+	"\x04ping\x18< \x01(\bR\x04ping\x12&\n" +
+	"\x0frelayed_node_id\x18= \x01(\rR\rrelayedNodeId\"\xa5\x01\n" +
 	"\rAgentResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12<\n" +
 	"\asummary\x18\x02 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12,\n" +
@@ -3050,124 +3156,126 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Founding)(nil),                       // 0: tidemark.directory.v1.Founding
 	(*Founder)(nil),                        // 1: tidemark.directory.v1.Founder
 	(*NodeRecord)(nil),                     // 2: tidemark.directory.v1.NodeRecord
-	(*EndedRegression)(nil),                // 3: tidemark.directory.v1.EndedRegression
-	(*RetentionFlags)(nil),                 // 4: tidemark.directory.v1.RetentionFlags
-	(*Watermarks)(nil),                     // 5: tidemark.directory.v1.Watermarks
-	(*SpanWatermark)(nil),                  // 6: tidemark.directory.v1.SpanWatermark
-	(*Setting)(nil),                        // 7: tidemark.directory.v1.Setting
-	(*ClusterRecord)(nil),                  // 8: tidemark.directory.v1.ClusterRecord
-	(*Record)(nil),                         // 9: tidemark.directory.v1.Record
-	(*FenceLog)(nil),                       // 10: tidemark.directory.v1.FenceLog
-	(*Change)(nil),                         // 11: tidemark.directory.v1.Change
-	(*CopysetList)(nil),                    // 12: tidemark.directory.v1.CopysetList
-	(*Copyset)(nil),                        // 13: tidemark.directory.v1.Copyset
-	(*CacheFile)(nil),                      // 14: tidemark.directory.v1.CacheFile
-	(*Seed)(nil),                           // 15: tidemark.directory.v1.Seed
-	(*Registration)(nil),                   // 16: tidemark.directory.v1.Registration
-	(*NodeSummary)(nil),                    // 17: tidemark.directory.v1.NodeSummary
-	(*VerifiedReplica)(nil),                // 18: tidemark.directory.v1.VerifiedReplica
-	(*ShardUsage)(nil),                     // 19: tidemark.directory.v1.ShardUsage
-	(*LeaderHint)(nil),                     // 20: tidemark.directory.v1.LeaderHint
-	(*ErasureReport)(nil),                  // 21: tidemark.directory.v1.ErasureReport
-	(*Report)(nil),                         // 22: tidemark.directory.v1.Report
-	(*ErasureEvidence)(nil),                // 23: tidemark.directory.v1.ErasureEvidence
-	(*NodeEvidence)(nil),                   // 24: tidemark.directory.v1.NodeEvidence
-	(*PeerLoad)(nil),                       // 25: tidemark.directory.v1.PeerLoad
-	(*ClusterLoad)(nil),                    // 26: tidemark.directory.v1.ClusterLoad
-	(*Feed)(nil),                           // 27: tidemark.directory.v1.Feed
-	(*SetSettingRequest)(nil),              // 28: tidemark.directory.v1.SetSettingRequest
-	(*ServiceRequest)(nil),                 // 29: tidemark.directory.v1.ServiceRequest
-	(*ServiceResponse)(nil),                // 30: tidemark.directory.v1.ServiceResponse
-	(*ShardOrder)(nil),                     // 31: tidemark.directory.v1.ShardOrder
-	(*LeadershipOffer)(nil),                // 32: tidemark.directory.v1.LeadershipOffer
-	(*AgentRequest)(nil),                   // 33: tidemark.directory.v1.AgentRequest
-	(*AgentResponse)(nil),                  // 34: tidemark.directory.v1.AgentResponse
-	(tidemarkpb.NodeState)(0),              // 35: tidemark.v1.NodeState
-	(*tidemarkpb.Span)(nil),                // 36: tidemark.v1.Span
-	(*tidemarkpb.ShardDescriptor)(nil),     // 37: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Fence)(nil),               // 38: tidemark.v1.Fence
-	(*tidemarkpb.Route)(nil),               // 39: tidemark.v1.Route
-	(*tidemarkpb.NodeAddress)(nil),         // 40: tidemark.v1.NodeAddress
-	(*tidemarkpb.SetNodeStateRequest)(nil), // 41: tidemark.v1.SetNodeStateRequest
-	(*tidemarkpb.PreSplitRequest)(nil),     // 42: tidemark.v1.PreSplitRequest
-	(*tidemarkpb.MoveReplicaRequest)(nil),  // 43: tidemark.v1.MoveReplicaRequest
-	(*tidemarkpb.Error)(nil),               // 44: tidemark.v1.Error
-	(*tidemarkpb.PreSplitResponse)(nil),    // 45: tidemark.v1.PreSplitResponse
-	(*tidemarkpb.DrainNodeRequest)(nil),    // 46: tidemark.v1.DrainNodeRequest
+	(*FaultPeriod)(nil),                    // 3: tidemark.directory.v1.FaultPeriod
+	(*EndedRegression)(nil),                // 4: tidemark.directory.v1.EndedRegression
+	(*RetentionFlags)(nil),                 // 5: tidemark.directory.v1.RetentionFlags
+	(*Watermarks)(nil),                     // 6: tidemark.directory.v1.Watermarks
+	(*SpanWatermark)(nil),                  // 7: tidemark.directory.v1.SpanWatermark
+	(*Setting)(nil),                        // 8: tidemark.directory.v1.Setting
+	(*ClusterRecord)(nil),                  // 9: tidemark.directory.v1.ClusterRecord
+	(*Record)(nil),                         // 10: tidemark.directory.v1.Record
+	(*FenceLog)(nil),                       // 11: tidemark.directory.v1.FenceLog
+	(*Change)(nil),                         // 12: tidemark.directory.v1.Change
+	(*CopysetList)(nil),                    // 13: tidemark.directory.v1.CopysetList
+	(*Copyset)(nil),                        // 14: tidemark.directory.v1.Copyset
+	(*CacheFile)(nil),                      // 15: tidemark.directory.v1.CacheFile
+	(*Seed)(nil),                           // 16: tidemark.directory.v1.Seed
+	(*Registration)(nil),                   // 17: tidemark.directory.v1.Registration
+	(*NodeSummary)(nil),                    // 18: tidemark.directory.v1.NodeSummary
+	(*VerifiedReplica)(nil),                // 19: tidemark.directory.v1.VerifiedReplica
+	(*ShardUsage)(nil),                     // 20: tidemark.directory.v1.ShardUsage
+	(*LeaderHint)(nil),                     // 21: tidemark.directory.v1.LeaderHint
+	(*ErasureReport)(nil),                  // 22: tidemark.directory.v1.ErasureReport
+	(*Report)(nil),                         // 23: tidemark.directory.v1.Report
+	(*ErasureEvidence)(nil),                // 24: tidemark.directory.v1.ErasureEvidence
+	(*NodeEvidence)(nil),                   // 25: tidemark.directory.v1.NodeEvidence
+	(*PeerLoad)(nil),                       // 26: tidemark.directory.v1.PeerLoad
+	(*ClusterLoad)(nil),                    // 27: tidemark.directory.v1.ClusterLoad
+	(*Feed)(nil),                           // 28: tidemark.directory.v1.Feed
+	(*SetSettingRequest)(nil),              // 29: tidemark.directory.v1.SetSettingRequest
+	(*ServiceRequest)(nil),                 // 30: tidemark.directory.v1.ServiceRequest
+	(*ServiceResponse)(nil),                // 31: tidemark.directory.v1.ServiceResponse
+	(*ShardOrder)(nil),                     // 32: tidemark.directory.v1.ShardOrder
+	(*LeadershipOffer)(nil),                // 33: tidemark.directory.v1.LeadershipOffer
+	(*AgentRequest)(nil),                   // 34: tidemark.directory.v1.AgentRequest
+	(*AgentResponse)(nil),                  // 35: tidemark.directory.v1.AgentResponse
+	(tidemarkpb.NodeState)(0),              // 36: tidemark.v1.NodeState
+	(*tidemarkpb.Span)(nil),                // 37: tidemark.v1.Span
+	(*tidemarkpb.ShardDescriptor)(nil),     // 38: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Fence)(nil),               // 39: tidemark.v1.Fence
+	(*tidemarkpb.Route)(nil),               // 40: tidemark.v1.Route
+	(*tidemarkpb.NodeAddress)(nil),         // 41: tidemark.v1.NodeAddress
+	(*tidemarkpb.SetNodeStateRequest)(nil), // 42: tidemark.v1.SetNodeStateRequest
+	(*tidemarkpb.PreSplitRequest)(nil),     // 43: tidemark.v1.PreSplitRequest
+	(*tidemarkpb.MoveReplicaRequest)(nil),  // 44: tidemark.v1.MoveReplicaRequest
+	(*tidemarkpb.Error)(nil),               // 45: tidemark.v1.Error
+	(*tidemarkpb.PreSplitResponse)(nil),    // 46: tidemark.v1.PreSplitResponse
+	(*tidemarkpb.DrainNodeRequest)(nil),    // 47: tidemark.v1.DrainNodeRequest
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: tidemark.directory.v1.Founding.founders:type_name -> tidemark.directory.v1.Founder
-	35, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
-	5,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
-	4,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	6,  // 4: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
-	36, // 5: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
-	5,  // 6: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	3,  // 7: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	2,  // 8: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
-	37, // 9: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
-	7,  // 10: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
-	8,  // 11: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
-	12, // 12: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
-	10, // 13: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
-	38, // 14: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
-	13, // 15: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
-	9,  // 16: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
-	39, // 17: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
-	40, // 18: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
-	15, // 19: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
-	18, // 20: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
-	5,  // 21: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
-	17, // 22: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
-	37, // 23: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
-	20, // 24: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
-	19, // 25: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
-	21, // 26: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
-	5,  // 27: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
-	4,  // 28: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
-	5,  // 29: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
-	24, // 30: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
-	3,  // 31: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
-	5,  // 32: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
-	5,  // 33: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
-	20, // 34: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
-	26, // 35: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
-	25, // 36: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
-	7,  // 37: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
-	22, // 38: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
-	2,  // 39: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
-	28, // 40: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
-	41, // 41: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
-	42, // 42: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
-	43, // 43: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
-	11, // 44: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
-	44, // 45: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
-	15, // 46: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
-	27, // 47: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
-	45, // 48: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
-	17, // 49: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
-	19, // 50: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
-	9,  // 51: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
-	2,  // 52: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
-	23, // 53: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
-	38, // 54: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
-	25, // 55: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
-	19, // 56: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
-	31, // 57: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
-	32, // 58: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
-	46, // 59: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
-	44, // 60: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
-	17, // 61: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	36, // 1: tidemark.directory.v1.NodeRecord.state:type_name -> tidemark.v1.NodeState
+	6,  // 2: tidemark.directory.v1.NodeRecord.regressed_watermarks:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 3: tidemark.directory.v1.NodeRecord.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	3,  // 4: tidemark.directory.v1.NodeRecord.faults:type_name -> tidemark.directory.v1.FaultPeriod
+	7,  // 5: tidemark.directory.v1.Watermarks.lagging:type_name -> tidemark.directory.v1.SpanWatermark
+	37, // 6: tidemark.directory.v1.SpanWatermark.span:type_name -> tidemark.v1.Span
+	6,  // 7: tidemark.directory.v1.ClusterRecord.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	4,  // 8: tidemark.directory.v1.ClusterRecord.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	2,  // 9: tidemark.directory.v1.Record.node:type_name -> tidemark.directory.v1.NodeRecord
+	38, // 10: tidemark.directory.v1.Record.shard:type_name -> tidemark.v1.ShardDescriptor
+	8,  // 11: tidemark.directory.v1.Record.setting:type_name -> tidemark.directory.v1.Setting
+	9,  // 12: tidemark.directory.v1.Record.cluster:type_name -> tidemark.directory.v1.ClusterRecord
+	13, // 13: tidemark.directory.v1.Record.copysets:type_name -> tidemark.directory.v1.CopysetList
+	11, // 14: tidemark.directory.v1.Record.fences:type_name -> tidemark.directory.v1.FenceLog
+	39, // 15: tidemark.directory.v1.Change.fence:type_name -> tidemark.v1.Fence
+	14, // 16: tidemark.directory.v1.CopysetList.copysets:type_name -> tidemark.directory.v1.Copyset
+	10, // 17: tidemark.directory.v1.CacheFile.records:type_name -> tidemark.directory.v1.Record
+	40, // 18: tidemark.directory.v1.Seed.route:type_name -> tidemark.v1.Route
+	41, // 19: tidemark.directory.v1.Seed.addresses:type_name -> tidemark.v1.NodeAddress
+	16, // 20: tidemark.directory.v1.Registration.seed:type_name -> tidemark.directory.v1.Seed
+	19, // 21: tidemark.directory.v1.NodeSummary.verified_replicas:type_name -> tidemark.directory.v1.VerifiedReplica
+	6,  // 22: tidemark.directory.v1.ErasureReport.lowest:type_name -> tidemark.directory.v1.Watermarks
+	18, // 23: tidemark.directory.v1.Report.summary:type_name -> tidemark.directory.v1.NodeSummary
+	38, // 24: tidemark.directory.v1.Report.descriptors:type_name -> tidemark.v1.ShardDescriptor
+	21, // 25: tidemark.directory.v1.Report.hints:type_name -> tidemark.directory.v1.LeaderHint
+	20, // 26: tidemark.directory.v1.Report.usages:type_name -> tidemark.directory.v1.ShardUsage
+	22, // 27: tidemark.directory.v1.Report.erasure:type_name -> tidemark.directory.v1.ErasureReport
+	6,  // 28: tidemark.directory.v1.Report.watermarks:type_name -> tidemark.directory.v1.Watermarks
+	5,  // 29: tidemark.directory.v1.Report.retention:type_name -> tidemark.directory.v1.RetentionFlags
+	6,  // 30: tidemark.directory.v1.ErasureEvidence.cluster:type_name -> tidemark.directory.v1.Watermarks
+	25, // 31: tidemark.directory.v1.ErasureEvidence.nodes:type_name -> tidemark.directory.v1.NodeEvidence
+	4,  // 32: tidemark.directory.v1.ErasureEvidence.ended_regressions:type_name -> tidemark.directory.v1.EndedRegression
+	6,  // 33: tidemark.directory.v1.NodeEvidence.reported:type_name -> tidemark.directory.v1.Watermarks
+	6,  // 34: tidemark.directory.v1.NodeEvidence.regressed:type_name -> tidemark.directory.v1.Watermarks
+	21, // 35: tidemark.directory.v1.Feed.hints:type_name -> tidemark.directory.v1.LeaderHint
+	27, // 36: tidemark.directory.v1.Feed.cluster_load:type_name -> tidemark.directory.v1.ClusterLoad
+	26, // 37: tidemark.directory.v1.Feed.peer_loads:type_name -> tidemark.directory.v1.PeerLoad
+	8,  // 38: tidemark.directory.v1.SetSettingRequest.setting:type_name -> tidemark.directory.v1.Setting
+	23, // 39: tidemark.directory.v1.ServiceRequest.report:type_name -> tidemark.directory.v1.Report
+	2,  // 40: tidemark.directory.v1.ServiceRequest.register:type_name -> tidemark.directory.v1.NodeRecord
+	29, // 41: tidemark.directory.v1.ServiceRequest.set_setting:type_name -> tidemark.directory.v1.SetSettingRequest
+	42, // 42: tidemark.directory.v1.ServiceRequest.set_node_state:type_name -> tidemark.v1.SetNodeStateRequest
+	43, // 43: tidemark.directory.v1.ServiceRequest.pre_split:type_name -> tidemark.v1.PreSplitRequest
+	44, // 44: tidemark.directory.v1.ServiceRequest.move_replica:type_name -> tidemark.v1.MoveReplicaRequest
+	12, // 45: tidemark.directory.v1.ServiceRequest.change:type_name -> tidemark.directory.v1.Change
+	45, // 46: tidemark.directory.v1.ServiceResponse.error:type_name -> tidemark.v1.Error
+	16, // 47: tidemark.directory.v1.ServiceResponse.redirect:type_name -> tidemark.directory.v1.Seed
+	28, // 48: tidemark.directory.v1.ServiceResponse.feed:type_name -> tidemark.directory.v1.Feed
+	46, // 49: tidemark.directory.v1.ServiceResponse.pre_split:type_name -> tidemark.v1.PreSplitResponse
+	18, // 50: tidemark.directory.v1.ServiceResponse.summaries:type_name -> tidemark.directory.v1.NodeSummary
+	20, // 51: tidemark.directory.v1.ServiceResponse.usages:type_name -> tidemark.directory.v1.ShardUsage
+	10, // 52: tidemark.directory.v1.ServiceResponse.setting:type_name -> tidemark.directory.v1.Record
+	2,  // 53: tidemark.directory.v1.ServiceResponse.node:type_name -> tidemark.directory.v1.NodeRecord
+	24, // 54: tidemark.directory.v1.ServiceResponse.erasure_evidence:type_name -> tidemark.directory.v1.ErasureEvidence
+	39, // 55: tidemark.directory.v1.ShardOrder.fence:type_name -> tidemark.v1.Fence
+	26, // 56: tidemark.directory.v1.LeadershipOffer.source:type_name -> tidemark.directory.v1.PeerLoad
+	20, // 57: tidemark.directory.v1.LeadershipOffer.shards:type_name -> tidemark.directory.v1.ShardUsage
+	32, // 58: tidemark.directory.v1.AgentRequest.order:type_name -> tidemark.directory.v1.ShardOrder
+	33, // 59: tidemark.directory.v1.AgentRequest.offer:type_name -> tidemark.directory.v1.LeadershipOffer
+	47, // 60: tidemark.directory.v1.AgentRequest.drain:type_name -> tidemark.v1.DrainNodeRequest
+	45, // 61: tidemark.directory.v1.AgentResponse.error:type_name -> tidemark.v1.Error
+	18, // 62: tidemark.directory.v1.AgentResponse.summary:type_name -> tidemark.directory.v1.NodeSummary
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -3181,7 +3289,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
