@@ -171,6 +171,15 @@ func (log *Log) FindUnusableGroup(isUsable func(key GroupKey, baseIndex uint64) 
 	return GroupKey{}, false
 }
 
+// KeepGroup exempts the group with key from FinishRecovery, and returns it, or nil if there is none.
+func (log *Log) KeepGroup(key GroupKey) *Group {
+	group := log.groupsByKey[key]
+	if group != nil {
+		group.isOpened = true
+	}
+	return group
+}
+
 // FinishRecovery removes the groups that were not opened, and returns the keys of those that are no reservations.
 // The log starts no write before this call.
 func (log *Log) FinishRecovery() []GroupKey {

@@ -27,7 +27,11 @@ func TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite(t *testing.T) {
 			}
 			cluster.startNodes()
 			cluster.recoverShard()
-			assert.Equal(knownbug.ExpectFailure(t, "absent-file-erases-log"), "acknowledged", cluster.get("first"))
+			var expectation assert.TestingT = t
+			if suffix == "MANIFEST" {
+				expectation = knownbug.ExpectFailure(t, "absent-file-erases-log")
+			}
+			assert.Equal(expectation, "acknowledged", cluster.get("first"))
 		})
 	}
 }

@@ -158,15 +158,13 @@ func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.peers = cause, failed.GetState().Descriptor.Replicas
 	if errors.Is(cause, lsm.ErrCorruption) && !failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
-		local.keptLog = failed.GetLogGroup()
+		local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
 	}
 	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
 	store.stopReplica(local, func() {
 		store.recordShardLoss(local.id, func() {
 			if local.keptLog == nil {
 				failed.GetLogGroup().Remove()
-			} else {
-				local.keptLog.Truncate(failed.GetCheckpointState().AppliedIndex)
 			}
 			// A crash must not join the snapshot with a log and a commit index that a recovery gave up.
 			store.log.Sync(func() { local.isBusy = false })

@@ -215,7 +215,8 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch local := store.shardsByID[pin.Key.ShardID]; {
 		case mayRewrite && local != nil && local.keptLog != nil && !local.isBusy:
-			rewriteGroup(local.keptLog)
+			local.keptLog.Truncate(local.keptLog.checkpoint.AppliedIndex)
+			rewriteGroup(local.keptLog.Group)
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
 		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:

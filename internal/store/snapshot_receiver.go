@@ -217,6 +217,10 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 	if isNew {
 		local = store.reserveShard(snapshot.spec.ShardID, snapshot.spec.ReplicaID, snapshot.spec.Span)
 	}
+	if local.keptLog != nil && local.keptLog.isReplacedBy(snapshot) {
+		store.removeKeptLog(local, func() { store.installSnapshot(snapshot, respond) })
+		return
+	}
 	previous := local.replica
 	install := func() {
 		var machine *shard.Machine

@@ -107,8 +107,8 @@ type localShard struct {
 	replica *replica.Replica
 	// corruption is why the shard waits for a snapshot.
 	corruption error
-	// keptLog is the log of a corrupt replica that is its shard's only voter, or nil.
-	keptLog *raftlog.Group
+	// keptLog is nil unless the shard is corrupt.
+	keptLog *keptLog
 	// peers are the replicas that a corrupt one knew of when it stopped.
 	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
@@ -205,6 +205,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		machines = append(machines, machine)
 	}
 	if err := store.checkUnusableLogs(machines); err != nil {
+		return err
+	}
+	if err := store.keepCorruptLogs(recovered); err != nil {
 		return err
 	}
 	// Creating the initial shards again is safe: they start unverified, like an old copy of the disk.
