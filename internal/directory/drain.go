@@ -40,7 +40,7 @@ func (directory *Directory) handleDrain(request *pb.DrainNodeRequest, done func(
 		case failure != nil:
 			done(failure)
 		case request.Cancel:
-			directory.changes.localTokens[drainCancellation] = request.Fence.GetToken()
+			directory.changes.localTokens[drainCancellation] = directory.changes.localTokens[directory.describeDrain()]
 			directory.setDraining(false)
 			done(nil)
 		default:
@@ -71,7 +71,7 @@ func (directory *Directory) Drain(force bool, done func(*pb.Error)) {
 				directory.setDraining(directory.changes.isDrainAccepted)
 			}
 			done(failure)
-		case tokens[drainCancellation] > token:
+		case tokens[drainCancellation].isAfter(token):
 			done(newSupersededError(object))
 		default:
 			directory.Drain(true, done)
