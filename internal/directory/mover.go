@@ -92,12 +92,6 @@ func (mover *mover) makeTopology() *placement.Topology {
 	for _, node := range slices.Concat(mover.copysets...) {
 		isMember[node] = true
 	}
-	activeIDsByAddress := map[string]identity.NodeID{}
-	for _, id := range mover.catalog.nodeIDs {
-		if record := mover.catalog.getNode(id); IsActive(record) {
-			activeIDsByAddress[record.Address] = id
-		}
-	}
 	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
 	for index, id := range mover.catalog.nodeIDs {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
@@ -106,9 +100,7 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsLeaving: !IsActive(record) || mover.needsReplacement(id, len(isMember) > 0 && !isMember[id]),
 			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
 		}
-		if record.State == pb.NodeState_NODE_STATE_DESTROYED {
-			nodes[index].IsDestroyed, nodes[index].Successor = true, activeIDsByAddress[record.Address]
-		}
+		nodes[index].IsDestroyed = record.State == pb.NodeState_NODE_STATE_DESTROYED
 		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true
 		}

@@ -20,9 +20,8 @@ type Node struct {
 	IsLive bool
 	// IsLeaving is true if its replicas must move: it is being removed, or the repair delay is over.
 	IsLeaving bool
-	// IsDestroyed is true if its disk was declared destroyed. Successor is then the active node with its address, or zero.
+	// IsDestroyed is true if its disk was declared destroyed.
 	IsDestroyed bool
-	Successor   identity.NodeID
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
 	// SpareBytes is the free space above its reserve, or zero if unknown.
