@@ -138,7 +138,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Import restores rows whose deletion left no receipt in the cluster](bug-import-restores-deleted-rows.md) | open |
 | [A shard stays in the joint configuration of a finished move, and recover does not help](bug-joint-configuration-stall.md) | open |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | open |
-| [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | open |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | open |
@@ -146,16 +145,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
-| [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | open |
-| [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | open |
 | [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | open |
+| [A restart between the snapshots of a parent and its child makes the child Unproven](bug-restart-between-split-snapshots.md) | open |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | open |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | open |
-| [A restarted node that missed a split cannot vote for the child](bug-skipped-split-unproven.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
-| [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | open |
 | [A replica cannot be moved or rebuilt from a leader whose disk is completely full](bug-snapshot-needs-disk-space.md) | open |
-| [A process crash just after a split's manifest record makes the child Unproven](bug-split-crash-unproven.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | open |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | open |
@@ -166,7 +161,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
 | [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
+| [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
 | [A failed purge with a seal left its spans sealed and its rows in place](bug-known-partial-seal.md) | partly fixed |
+| [Without the directory, a restarted voter refused the child of a split that it had missed](bug-missed-child-directory.md) | partly fixed |
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
@@ -220,6 +217,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
+| [Tokens that a recovery gave up refused later drains and transfers](bug-given-up-tokens.md) | fixed |
 | [A large Go batch got a late cutoff](bug-go-late-cutoff.md) | fixed |
 | [A gRPC purge at a paused node got a late cutoff](bug-grpc-paused-cutoff.md) | fixed |
 | [A queued gRPC purge got a late cutoff](bug-grpc-queued-cutoff.md) | fixed |
@@ -235,6 +233,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Commands used HTTPS_PROXY](bug-https-proxy.md) | fixed |
 | [An export of an idle span was misdated](bug-idle-export-timestamp.md) | fixed |
 | [The recipe for a consistent export could read the past](bug-idle-read-timestamp.md) | fixed |
+| [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
@@ -243,6 +242,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
+| [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | fixed |
 | [A paused node that resumed after its copy had served lost a write](bug-known-duplicate-directory.md) | fixed |
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
 | [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
@@ -281,6 +281,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two refused drains left the node draining](bug-refused-drain-applied.md) | fixed |
 | [A refused purge kept its name and cutoff](bug-refused-name-claim.md) | fixed |
 | [A refused purge had sealed its spans](bug-refused-purge-seals.md) | fixed |
+| [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | fixed |
+| [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
 | [An escaped path skipped the role check, and monitors could list nodes](bug-role-level-mismatch.md) | fixed |
@@ -290,10 +292,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
+| [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
+| [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | fixed |
 | [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
 | [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
 | [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | fixed |
+| [A process crash just after a split's manifest record made the child Unproven](bug-split-crash-unproven.md) | fixed |
 | [A file of split keys with spaces was refused](bug-split-keys-trailing-space.md) | fixed |
 | [A deposed directory leader listed old holds](bug-stale-hold-list.md) | fixed |
 | [After earlier link faults have healed, one cut link aborts every cross-shard write](bug-stale-relay-bypass.md) | fixed |
@@ -318,4 +323,5 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A scan with written_after pays for point-deleted rows every time](bug-written-after-latency.md) | fixed |
 | [A zero timestamp dropped its precondition](bug-zero-timestamp-precondition.md) | fixed |
 | [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
+| [The Go client's bypass of a former leader never expires](bug-client-old-bypass.md) | refuted |
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](bug-returned-cutoff-refused.md) | refuted |
