@@ -12,4 +12,4 @@ and repeated attempts reach one replica.
 
 **Tests.** `TestEveryMethodKeepsItsPermitUntilAbandonedWorkEnds`, `TestAbandonedCallStartsNoOperation`, `TestOneUserCannotTakeTheCallsOfOthers` and `TestQueuedVersionScansAreBounded`.
 
-**Cost.** One user runs four such calls per node at a time. Calls that wait for an unavailable shard delay that user's other calls of the method.
+**Cost.** One user runs four such calls per node and [shard](bug-permit-starvation.md) at a time.

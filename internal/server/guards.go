@@ -84,7 +84,7 @@ func (call *guardedCall) serveUnary(implementation any, handle grpc.MethodHandle
 			return err
 		}
 		pb.DiscardUnknownFields(request.(proto.Message).ProtoReflect())
-		return call.acquirePermit(charge, byteCount)
+		return call.acquirePermit(charge, request, byteCount)
 	}, intercept)
 	if err != nil {
 		return err
@@ -119,7 +119,7 @@ func (call *guardedCall) receiveRequest(request proto.Message) (byteCount int64,
 	server := call.server
 	var encoded encodedMessage
 	defer func() { call.connection.recordMessage(len(encoded)) }()
-	err = call.connection.receiveUnary(call.Context(), func() error {
+	err = call.connection.receiveUnary(call.Context(), call.method, func() error {
 		if err := call.ServerStream.RecvMsg(&encoded); err != nil {
 			return err
 		}
@@ -155,16 +155,25 @@ func (call *guardedCall) checkSize(encoded []byte) *pb.Error {
 		len(encoded), call.guard.maxRequestBytes, call.method)
 }
 
-// acquirePermit waits for the call's turn, and makes charge release its permit and reservedBytes.
-func (call *guardedCall) acquirePermit(charge *callCharge, byteCount int64) error {
+// acquirePermit waits for the turn of request, which is nil for a stream. It makes charge release the permit,
+// byteCount and reservedBytes.
+func (call *guardedCall) acquirePermit(charge *callCharge, request any, byteCount int64) (err error) {
 	ctx, server := call.Context(), call.server
-	release, err := server.calls.acquirePermit(ctx, callQueueKey{getCaller(ctx).Name, call.method}, call.guard.maxUserCallCount, byteCount)
-	charge.release = func() {
-		if server.releaseRequest(call.reservedBytes); err == nil {
-			release()
-		}
+	key := callQueueKey{getCaller(ctx).Name, call.method}
+	if failure := server.calls.addCall(key, byteCount); failure != nil {
+		server.releaseRequest(call.reservedBytes)
+		return failure
 	}
-	return err
+	permit := &callPermit{limiter: server.calls, key: key, maxUserCallCount: call.guard.maxUserCallCount}
+	charge.permit, charge.release = permit, func() {
+		server.releaseRequest(call.reservedBytes)
+		permit.release()
+		server.calls.removeCall(key, byteCount)
+	}
+	if permit.scope, err = server.findPermitScope(context.WithValue(ctx, callChargeKey{}, charge), request); err != nil {
+		return err
+	}
+	return permit.acquire(ctx)
 }
 
 // sendResponse charges a large response to the response budget, which may refuse that of a read.
@@ -190,9 +199,9 @@ func (call *guardedCall) sendResponse(response any) error {
 
 func (call *guardedCall) serveStream(implementation any, handle grpc.StreamHandler) error {
 	if call.guard.maxUserCallCount != admittedPerRequest {
-		charge := &callCharge{}
+		charge := &callCharge{release: func() {}}
 		defer charge.addReference()()
-		if err := call.acquirePermit(charge, requestOverheadBytes); err != nil {
+		if err := call.acquirePermit(charge, nil, requestOverheadBytes); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/security"
 )
 
@@ -40,7 +41,7 @@ type guardFixture struct {
 func startGuardFixture(t *testing.T, authorizer Authorizer, intercept interceptFunc) *guardFixture {
 	server, _ := startGRPCServer(t, 4<<20, nil)
 	fixture := &guardFixture{Server: server}
-	server.node, server.authorizer, server.grpcServer = &node.Node{}, authorizer, server.newGRPCServer()
+	server.node, server.authorizer, server.grpcServer = &node.Node{Routes: routing.NewCache()}, authorizer, server.newGRPCServer()
 	server.grpcServer.intercept = func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, _ grpc.UnaryHandler) (any, error) {
 		return intercept(ctx, request)
 	}
@@ -149,7 +150,11 @@ func TestEveryUnaryMethodWaitsForItsTurnToReceive(t *testing.T) {
 		for range maxReceiveCount + 1 {
 			fixture.openStream(t, method) // Its request never arrives.
 		}
-		require.Eventually(t, func() bool { return len(connection.unaryReceives) == maxReceiveCount }, time.Minute, time.Millisecond)
+		semaphore := connection.unaryReceives
+		if method == pb.KeyValue_Write_FullMethodName {
+			semaphore = connection.writeReceives
+		}
+		require.Eventually(t, func() bool { return len(semaphore) == maxReceiveCount }, time.Minute, time.Millisecond)
 	})
 }
 
@@ -217,25 +222,26 @@ func TestAbandonedCallStartsNoOperation(t *testing.T) {
 
 func TestOneUserCannotTakeTheCallsOfOthers(t *testing.T) {
 	limiter := newCallLimiter(1 << 20)
-	greedy := callQueueKey{"greedy", "method"}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	startCall := func(user string) {
+		key := callQueueKey{user, "method"}
+		require.Nil(t, limiter.addCall(key, requestOverheadBytes))
+		require.NoError(t, (&callPermit{limiter: limiter, key: key, maxUserCallCount: pageCallCount}).acquire(ctx))
+	}
 	for range pageCallCount {
-		_, err := limiter.acquirePermit(t.Context(), greedy, pageCallCount, requestOverheadBytes)
-		require.NoError(t, err)
+		startCall("greedy")
 	}
 	var failure *pb.Error
 	for count := 0; failure == nil; count++ {
 		require.Less(t, count, 1000)
-		_, failure = limiter.addCall(greedy, pageCallCount, requestOverheadBytes)
+		failure = limiter.addCall(callQueueKey{"greedy", "method"}, requestOverheadBytes)
 	}
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_OVERLOADED, failure.Code)
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
 	for index := range (nodeCallFactor - 1) * pageCallCount {
-		_, err := limiter.acquirePermit(ctx, callQueueKey{fmt.Sprint(index), "method"}, pageCallCount, requestOverheadBytes)
-		require.NoError(t, err)
+		startCall(fmt.Sprint(index))
 	}
-	_, err := limiter.acquirePermit(ctx, callQueueKey{security.AdminUser, "method"}, pageCallCount, requestOverheadBytes)
-	require.NoError(t, err)
+	startCall(security.AdminUser)
 }
 
 func TestEveryMethodChargesItsUnreadResponses(t *testing.T) {

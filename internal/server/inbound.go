@@ -16,7 +16,7 @@ import (
 // gRPC buffers a whole message before the request budget can refuse it. Three limits bound those buffers:
 //   - A connection that has buffered over maxUnmeteredBytes reads on only while it holds one of the node's slots.
 //     That threshold falls to minUnmeteredBytes as the connections together fill the node's shared buffer.
-//   - On each connection, maxReceiveCount unary calls receive at a time. The others get one stream window.
+//   - On each connection, maxReceiveCount unary writes and as many other unary calls receive at a time. The others get one stream window.
 //   - Those others, and the streams beyond the first maxReceiveCount, are refused when the connection has buffered maxConnectionBytes.
 const (
 	streamWindowBytes  = 1 << 20
@@ -82,10 +82,10 @@ type meteredConnection struct {
 	user     string
 	inbound  *inboundBudget
 	outbound outboundMeter
-	// unaryReceives and streamReceives are semaphores of maxReceiveCount.
-	unaryReceives, streamReceives chan struct{}
-	lifetime                      context.Context
-	cancel                        context.CancelFunc
+	// These are semaphores of maxReceiveCount. unaryReceives is for the unary methods other than Write.
+	writeReceives, unaryReceives, streamReceives chan struct{}
+	lifetime                                     context.Context
+	cancel                                       context.CancelFunc
 
 	mutex         sync.Mutex
 	bufferedBytes int
@@ -107,7 +107,7 @@ type meteredAddress struct {
 }
 
 func newMeteredConnection(connection net.Conn, inbound *inboundBudget, responses *responseBudget) *meteredConnection {
-	metered := &meteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{})}
+	metered := &meteredConnection{Conn: connection, inbound: inbound, overflow: make(chan struct{}), writeReceives: make(chan struct{}, maxReceiveCount)}
 	metered.unaryReceives, metered.streamReceives = make(chan struct{}, maxReceiveCount), make(chan struct{}, maxReceiveCount)
 	metered.lifetime, metered.cancel = context.WithCancel(context.Background())
 	metered.outbound.budget = responses
@@ -211,18 +211,24 @@ func (connection *meteredConnection) getOverflow() <-chan struct{} {
 	return connection.overflow
 }
 
-// receiveUnary runs decode, which receives a unary request, when its turn comes.
-func (connection *meteredConnection) receiveUnary(ctx context.Context, decode func() error) error {
-	overflow := connection.getOverflow()
-	select {
-	case connection.unaryReceives <- struct{}{}:
-		defer func() { <-connection.unaryReceives }()
-		return decode()
-	case <-overflow:
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the connection's unfinished requests reach its limit of %d bytes", maxConnectionBytes)
-	case <-ctx.Done():
-		return ctx.Err()
+// receiveUnary runs decode, which receives a unary request of method, when its turn comes.
+func (connection *meteredConnection) receiveUnary(ctx context.Context, method string, decode func() error) error {
+	// Writes may cause an overflow while a small request waits briefly, so other methods fail only at the second.
+	semaphore, maxOverflowCount := connection.unaryReceives, 2
+	if method == pb.KeyValue_Write_FullMethodName {
+		semaphore, maxOverflowCount = connection.writeReceives, 1
 	}
+	for range maxOverflowCount {
+		select {
+		case semaphore <- struct{}{}:
+			defer func() { <-semaphore }()
+			return decode()
+		case <-connection.getOverflow():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "the connection's unfinished requests reach its limit of %d bytes", maxConnectionBytes)
 }
 
 // getUnaryOperation labels a request that is not decoded.

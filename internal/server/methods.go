@@ -15,7 +15,7 @@ type methodGuard struct {
 	level security.Level
 	// maxRequestBytes limits each encoded message.
 	maxRequestBytes int
-	// maxUserCallCount is the number of one user's calls that run at once on a node, or admittedPerRequest.
+	// maxUserCallCount is the number of one user's calls with one permitScope that run at once on a node, or admittedPerRequest.
 	maxUserCallCount int
 	// isRead is set if the method changes nothing, so that a node may refuse to queue its response.
 	isRead bool

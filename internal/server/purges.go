@@ -20,7 +20,10 @@ type purgeService struct {
 }
 
 func (server *Server) newPurgeCatalog() *purge.Catalog {
-	return &purge.Catalog{WaitForReceipts: server.confirmReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	waitForReceipts := func(ctx context.Context) error {
+		return waitWithoutPermit(ctx, func() error { return server.confirmReceipts(ctx) })
+	}
+	return &purge.Catalog{WaitForReceipts: waitForReceipts, ServeDirectory: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 		return callDirectory(ctx, server, func(done func(*pb.Response, *pb.Error)) {
 			server.node.Coordinator.ServeDirectory(request, func(response *pb.Response) { done(response, response.Error) })
 		})
@@ -107,8 +110,11 @@ func (service *purgeService) ListPurges(ctx context.Context, request *pb.ListPur
 		return nil, failure
 	}
 	if request.WaitForReceipts && request.PageToken == "" {
-		if _, err := callOnLoop(ctx, service.server, func(done func(struct{}, *pb.Error)) {
-			service.server.node.Coordinator.WaitForReceipts(func(failure *pb.Error) { done(struct{}{}, failure) })
+		if err := waitWithoutPermit(ctx, func() error {
+			_, err := callOnLoop(ctx, service.server, func(done func(struct{}, *pb.Error)) {
+				service.server.node.Coordinator.WaitForReceipts(func(failure *pb.Error) { done(struct{}{}, failure) })
+			})
+			return err
 		}); err != nil {
 			return nil, err
 		}
