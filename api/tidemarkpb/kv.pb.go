@@ -2139,12 +2139,14 @@ type ShardDescriptor struct {
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Increases with each split and membership change. Of two overlapping descriptors, the one
-	// with the higher generation is newer.
+	// with the higher generation is newer, unless their lineages order them.
 	Generation          uint64               `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas            []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaSequence uint32               `protobuf:"varint,6,opt,name=next_replica_sequence,json=nextReplicaSequence,proto3" json:"next_replica_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The operator's recoveries of the shard and of the shards that it was split from, oldest first.
+	Lineage       []*ShardRecovery `protobuf:"bytes,7,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardDescriptor) Reset() {
@@ -2219,6 +2221,67 @@ func (x *ShardDescriptor) GetNextReplicaSequence() uint32 {
 	return 0
 }
 
+func (x *ShardDescriptor) GetLineage() []*ShardRecovery {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// ShardRecovery identifies an operator's recovery of one shard.
+type ShardRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The start key of the recovered shard.
+	ShardStart    []byte `protobuf:"bytes,2,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRecovery) Reset() {
+	*x = ShardRecovery{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRecovery) ProtoMessage() {}
+
+func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
+func (*ShardRecovery) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ShardRecovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ShardRecovery) GetShardStart() []byte {
+	if x != nil {
+		return x.ShardStart
+	}
+	return nil
+}
+
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *ShardDescriptor       `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -2232,7 +2295,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2307,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2320,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2291,7 +2354,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2366,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2379,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2343,7 +2406,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2418,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2431,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2393,7 +2456,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2468,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2481,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2603,7 +2666,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +
 	"\vreplaces_id\x18\x03 \x01(\x04R\n" +
-	"replacesId\"\xd9\x01\n" +
+	"replacesId\"\x8f\x02\n" +
 	"\x0fShardDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2612,7 +2675,12 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12:\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.tidemark.v1.ReplicaDescriptorR\breplicas\x122\n" +
-	"\x15next_replica_sequence\x18\x06 \x01(\rR\x13nextReplicaSequence\"u\n" +
+	"\x15next_replica_sequence\x18\x06 \x01(\rR\x13nextReplicaSequence\x124\n" +
+	"\alineage\x18\a \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\alineage\"F\n" +
+	"\rShardRecovery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vshard_start\x18\x02 \x01(\fR\n" +
+	"shardStart\"u\n" +
 	"\x05Route\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12\x12\n" +
@@ -2676,7 +2744,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -2710,10 +2778,11 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*Error)(nil),                // 29: tidemark.v1.Error
 	(*ReplicaDescriptor)(nil),    // 30: tidemark.v1.ReplicaDescriptor
 	(*ShardDescriptor)(nil),      // 31: tidemark.v1.ShardDescriptor
-	(*Route)(nil),                // 32: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 33: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 34: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 35: tidemark.v1.GetRoutesResponse
+	(*ShardRecovery)(nil),        // 32: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 33: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 34: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 35: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 36: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	7,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
@@ -2745,38 +2814,39 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	22, // 26: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
 	26, // 27: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
 	17, // 28: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	32, // 29: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	33, // 29: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
 	23, // 30: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
 	24, // 31: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
 	0,  // 32: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	32, // 33: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	33, // 33: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
 	1,  // 34: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
 	30, // 35: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	31, // 36: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 37: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	32, // 38: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	33, // 39: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	8,  // 40: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	12, // 41: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	14, // 42: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	18, // 43: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	16, // 44: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	21, // 45: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	27, // 46: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	34, // 47: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	10, // 48: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	13, // 49: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	15, // 50: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	19, // 51: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	17, // 52: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	22, // 53: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	28, // 54: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	35, // 55: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	32, // 36: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	31, // 37: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 38: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	33, // 39: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	34, // 40: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	8,  // 41: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	12, // 42: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	14, // 43: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	18, // 44: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	16, // 45: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	21, // 46: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	27, // 47: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	35, // 48: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	10, // 49: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	13, // 50: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	15, // 51: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	19, // 52: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	17, // 53: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	22, // 54: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	28, // 55: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	36, // 56: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2790,7 +2860,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/raft"
@@ -13,6 +14,9 @@ import (
 // an epoch, and every message names the sender's. Once a replica has applied that entry, it ignores each peer of an
 // earlier epoch. Such a peer asks which entry the recovery kept last. It joins the epoch unless it has committed
 // a later one. Otherwise it is stopped, and a snapshot replaces it.
+//
+// Two recoveries can know nothing of each other. A higher epoch then proves nothing, since it comes from a clock.
+// A replica keeps its history until a quorum of its voters has left it for the other one.
 
 // epochState has the epochs of a replica.
 type epochState struct {
@@ -20,6 +24,10 @@ type epochState struct {
 	applied, logged identity.Epoch
 	// joined is the last epoch whose log continues after the replica's committed entries, or zero.
 	joined identity.Epoch
+	// conflicts has the peers whose lineage lacks the applied epoch, with the epoch that each has applied.
+	conflicts map[identity.ReplicaID]identity.Epoch
+	// givenUpRecoveries are those of the lineage that a quorum of the voters has left.
+	givenUpRecoveries []*pb.ShardRecovery
 }
 
 // getCommitted returns the latest epoch that is known to be committed, and to continue the replica's history.
@@ -35,7 +43,9 @@ func (epochs *epochState) isForeign(committed identity.Epoch) bool {
 // updateEpochs follows each change of the applied descriptor or the logged rejoins.
 func (replica *Replica) updateEpochs() {
 	epochs := &replica.epochs
-	epochs.applied = replica.state.Descriptor.GetEpoch()
+	if applied := replica.state.Descriptor.GetEpoch(); applied != epochs.applied {
+		epochs.applied, epochs.conflicts = applied, nil
+	}
 	epochs.logged = epochs.applied
 	for _, logged := range replica.recentRejoins {
 		epochs.logged = max(epochs.logged, identity.Epoch(logged.command.Epoch))
@@ -53,9 +63,9 @@ func (replica *Replica) countChangesAfterRecovery() (count uint64) {
 }
 
 // getRecoveryTerm returns the first term of an epoch after the replica's and that of highestTerm.
-func (replica *Replica) getRecoveryTerm(highestTerm uint64) uint64 {
+func (replica *Replica) getRecoveryTerm(highestTerm, random uint64) uint64 {
 	previous := max(replica.epochs.getLatest(), identity.GetEpoch(highestTerm))
-	return previous.GetNext(replica.host.Clock.GetPhysicalTime().ToTime()).GetFirstNumber()
+	return previous.GetNext(replica.host.Clock.GetPhysicalTime().ToTime(), random).GetFirstNumber()
 }
 
 // checkEpoch reports whether message is of the replica's history, and otherwise handles it.
@@ -97,20 +107,28 @@ func (replica *Replica) makeHistoryQuery() *Message {
 
 func (replica *Replica) answerHistoryQuery(query *Message) {
 	if recovery := replica.state.FindRecovery(identity.GetEpoch(query.Generation)); recovery != nil {
+		payload, _ := (&pb.ShardDescriptor{Lineage: replica.state.Descriptor.Lineage}).MarshalVT() // It never fails.
 		replica.sendMessage(query.From, &Message{
 			Kind: KindHistoryReply, Generation: query.Generation, Round: uint64(replica.epochs.applied), Timestamp: hlc.Timestamp(recovery.Timestamp),
-			Term: identity.Epoch(recovery.Epoch).GetFirstNumber(), Index: recovery.FirstIndex, LogTerm: recovery.PreviousTerm,
+			Term: identity.Epoch(recovery.Epoch).GetFirstNumber(), Index: recovery.FirstIndex, LogTerm: recovery.PreviousTerm, Payload: payload,
 		})
 	}
 }
 
 func (replica *Replica) handleHistoryReply(reply *Message) {
 	epoch, commitIndex, commitTerm := identity.Epoch(reply.Round), replica.raft.GetCommitIndex(), replica.getCommitTerm()
-	switch {
+	var peer pb.ShardDescriptor
+	if err := peer.UnmarshalVT(reply.Payload); err != nil {
+		replica.logger.Warn("ignoring a malformed history reply", "node", reply.From.GetNode(), "error", err)
+		return
+	}
+	switch order, _ := peer.CompareLineage(replica.state.Descriptor); {
 	case !replica.epochs.isForeign(epoch), identity.GetEpoch(reply.Generation) != replica.epochs.applied:
 	case slices.ContainsFunc(replica.recentRejoins, func(logged loggedRejoin) bool {
 		return identity.Epoch(logged.command.Epoch) > replica.epochs.applied && logged.index <= commitIndex
 	}): // The reply is for an epoch that the replica is about to leave.
+	case order <= 0:
+		replica.handleHistoryConflict(reply.From, &peer, epoch)
 	case commitTerm != reply.Term && (commitIndex >= reply.Index || commitTerm > reply.LogTerm):
 		replica.host.Listener.OnGivenUp(replica, reply.From, reply.Timestamp)
 	default:
@@ -126,6 +144,31 @@ func (replica *Replica) handleHistoryReply(reply *Message) {
 	}
 }
 
+// handleHistoryConflict follows a reply of peer, which has applied epoch without the replica's last recovery. The query
+// named that recovery, so the reply is later. A quorum of such replies shows that the replica's history cannot continue.
+func (replica *Replica) handleHistoryConflict(peer identity.ReplicaID, other *pb.ShardDescriptor, epoch identity.Epoch) {
+	epochs := &replica.epochs
+	if epochs.conflicts[peer] == epoch {
+		return
+	}
+	if epochs.conflicts == nil {
+		epochs.conflicts = map[identity.ReplicaID]identity.Epoch{}
+	}
+	epochs.conflicts[peer] = epoch
+	if replica.state.Descriptor.HasQuorum(func(voter identity.ReplicaID) bool { return epochs.conflicts[voter] == epoch }) {
+		epochs.givenUpRecoveries = slices.DeleteFunc(slices.Clone(replica.state.Descriptor.Lineage), other.HasRecovery)
+		replica.host.Listener.OnGivenUp(replica, peer, hlc.MaxTimestamp)
+		return
+	}
+	replica.logger.Warn("a peer continues another recovery of this shard; both replicas are kept", "node", peer.GetNode())
+	replica.broadcastMessage(*replica.makeHistoryQuery())
+}
+
+// GetGivenUpRecoveries returns the recoveries that were given up with the replica, and with them every later split.
+func (replica *Replica) GetGivenUpRecoveries() []*pb.ShardRecovery {
+	return replica.epochs.givenUpRecoveries
+}
+
 // handleCommitConflict follows an append of leader that contradicts a committed entry. Until the recovery that gave
 // that entry up is known to be committed, the replica only withholds its acknowledgement.
 func (replica *Replica) handleCommitConflict(leader identity.ReplicaID) {
@@ -138,7 +181,7 @@ func (replica *Replica) handleCommitConflict(leader identity.ReplicaID) {
 // a later epoch, the replica asks its peers.
 func (replica *Replica) CanInstall(state *shard.State) bool {
 	epoch, epochs := state.Descriptor.GetEpoch(), &replica.epochs
-	switch {
+	switch _, isConflict := state.Descriptor.CompareLineage(replica.state.Descriptor); {
 	case epochs.isForeign(epoch):
 		query := replica.makeHistoryQuery()
 		for _, peer := range state.Descriptor.Replicas {
@@ -146,6 +189,8 @@ func (replica *Replica) CanInstall(state *shard.State) bool {
 				replica.sendMessage(peer.GetReplicaID(), query)
 			}
 		}
+		return false
+	case isConflict:
 		return false
 	case epoch >= epochs.logged:
 		return true

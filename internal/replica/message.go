@@ -57,7 +57,7 @@ const (
 	// KindHistoryQuery asks for the recovery that ended the epoch of Generation.
 	KindHistoryQuery
 	// KindHistoryReply repeats Generation. It has that recovery's Timestamp, the Term and Index of its first entry, and
-	// the LogTerm of the entry before. Round is the sender's applied epoch.
+	// the LogTerm of the entry before. Round is the sender's applied epoch. Payload is a pb.ShardDescriptor with its lineage.
 	KindHistoryReply
 	kindLimit
 )

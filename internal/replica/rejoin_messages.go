@@ -103,10 +103,13 @@ func (driver *rejoinDriver) handleNomination(message *Message) {
 	case driver.IsCurrent() && driver.replica.election.hasLiveLeader():
 		// The nomination or the leader is outdated. A recovery election would make the shard depend on every voter.
 		driver.replica.QueryLeader()
+	case !driver.replica.host.Clock.HasReference() && rejoin.MayGiveUpEntries(rejoin.DecodeParticipants(&participants)):
+		// The epoch would come from an unchecked clock. No leader could serve without a reference either.
 	case driver.canStartRecovery():
+		incarnation := driver.replica.host.drawIncarnation() // Its lowest bit is not random.
 		driver.stepRejoin(rejoin.Nomination{
 			HighestTerm: message.Term, Participants: rejoin.DecodeParticipants(&participants),
-			NextIncarnation: driver.replica.host.drawIncarnation(), RecoveryTerm: driver.replica.getRecoveryTerm(message.Term),
+			NextIncarnation: incarnation, RecoveryTerm: driver.replica.getRecoveryTerm(message.Term, uint64(incarnation)>>1),
 		})
 	}
 }

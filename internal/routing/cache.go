@@ -93,7 +93,7 @@ func (cache *Cache) UpdateAll(routes []*pb.Route) bool {
 	return hasChanged
 }
 
-// Update keeps the descriptor with the highest generation for each key of route, and the leader
+// Update keeps the descriptor with the latest lineage and generation for each key of route, and the leader
 // hint with the highest term. The order of updates does not matter for descriptors. It retains
 // route, and reports whether the cache changed.
 func (cache *Cache) Update(route *pb.Route) bool {
@@ -135,7 +135,8 @@ func mergeRoutes(old, update *pb.Route) *pb.Route {
 	if old == nil {
 		return update
 	}
-	hasNewerDescriptor := update.Shard.Generation > old.Shard.Generation
+	order, _ := update.Shard.CompareLineage(old.Shard)
+	hasNewerDescriptor := order > 0 || order == 0 && update.Shard.Generation > old.Shard.Generation
 	// A term has one leader, but the old hint may name the target of a transfer that lost that term.
 	hasNewerHint := update.Term > old.Term || (update.Term == old.Term && update.LeaderNodeId != 0 && update.LeaderNodeId != old.LeaderNodeId)
 	switch {

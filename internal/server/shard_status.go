@@ -55,14 +55,19 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	}
 	cluster := &pb.ClusterStatus{Nodes: nodes, Directory: summarize(directoryRoutes.Find(nil))}
 	cluster.ToleratedFailureCount = cluster.Directory.ToleratedFailureCount
+	var discardedShardIDs []uint64
 	for _, segment := range routes.GetSegments(keyspan.Span{}) {
 		route := segment.Route
 		if route == nil {
 			route = &pb.Route{Shard: &pb.ShardDescriptor{Start: segment.Span.Start, End: segment.Span.End}}
 		}
 		shard := summarize(route)
-		if shard.NeedsRecovery {
+		if shard.NeedsRecovery && slices.Contains(discardedShardIDs, route.Shard.Id) {
+			shard.NeedsRecovery, shard.RecoveryPermit = false, nil
+			shard.Explanation += "; 'tidemark recover' discards this shard, because the voters that answer for its parent have lost the split"
+		} else if shard.NeedsRecovery {
 			shard.DiscardedShardIds = listDiscardedShards(route.Shard, reports[route.Shard.GetShardID()], routes)
+			discardedShardIDs = append(discardedShardIDs, shard.DiscardedShardIds...)
 		}
 		cluster.ShardCount++
 		cluster.ToleratedFailureCount = min(cluster.ToleratedFailureCount, shard.ToleratedFailureCount)
@@ -80,12 +85,32 @@ func summarizeCluster(nodes []*pb.NodeStatus, knownRoutes []*pb.Route, includeHe
 	}
 	cluster.IsAvailable = cluster.UnavailableShardCount == 0
 	cluster.Warnings = listLayoutWarnings(nodes, routes.List(keyspan.Span{}))
+	cluster.Warnings = append(cluster.Warnings, listHistoryConflicts(nodes, routes, directoryRoutes)...)
 	for _, node := range nodes {
 		for _, report := range node.GivenUpWrites {
 			cluster.Warnings = append(cluster.Warnings, fmt.Sprintf("node %d: %s", node.NodeId, report))
 		}
 	}
 	return cluster
+}
+
+// listHistoryConflicts describes, for each node, the first replica whose lineage conflicts with the route of its start key.
+func listHistoryConflicts(nodes []*pb.NodeStatus, routes, directoryRoutes *routing.Cache) (warnings []string) {
+	for _, node := range nodes {
+		for _, replica := range node.Replicas {
+			own := replica.Route.Shard
+			other := routes.Find(own.Start).GetShard()
+			if own.GetShardID() == identity.DirectoryShardID {
+				other = directoryRoutes.Find(nil).GetShard()
+			}
+			if _, isConflict := own.CompareLineage(other); isConflict {
+				warnings = append(warnings, fmt.Sprintf("node %d: shard %d of epoch %d and shard %d of epoch %d continue two recoveries that "+
+					"did not know each other; both are kept, see \"After a recovery\" in the runbook", node.NodeId, own.Id, own.GetEpoch(), other.Id, other.GetEpoch()))
+				break
+			}
+		}
+	}
+	return warnings
 }
 
 // listDiscardedShards returns the other shards that start in the span of every voter of descriptor that gave a report.

@@ -34,7 +34,7 @@ func (state *State) makeNextDescriptor() *pb.ShardDescriptor {
 	current := state.Descriptor
 	return &pb.ShardDescriptor{
 		Id: current.Id, Start: current.Start, End: current.End, Generation: current.Generation + 1,
-		Replicas: current.Replicas, NextReplicaSequence: current.NextReplicaSequence,
+		Replicas: current.Replicas, NextReplicaSequence: current.NextReplicaSequence, Lineage: current.Lineage,
 	}
 }
 

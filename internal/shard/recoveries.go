@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
@@ -16,6 +17,7 @@ func (state *State) beginEpoch(rejoin *shardpb.Rejoin, timestamp hlc.Timestamp) 
 	descriptor := state.makeNextDescriptor()
 	descriptor.Generation = max(descriptor.Generation, identity.Epoch(rejoin.Epoch).GetFirstNumber())
 	descriptor.NextReplicaSequence += skippedSequenceCount
+	descriptor.Lineage = append(slices.Clip(descriptor.Lineage), &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start})
 	state.Descriptor = descriptor
 	state.Recoveries = append(slices.Clip(state.Recoveries), &shardpb.Recovery{
 		Epoch: rejoin.Epoch, Timestamp: uint64(timestamp), FirstIndex: state.AppliedIndex - 1, PreviousTerm: rejoin.PreviousTerm,

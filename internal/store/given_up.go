@@ -48,6 +48,13 @@ func (store listener) OnSuffixGivenUp(joined *replica.Replica, recoveryTimestamp
 
 func (store listener) OnGivenUp(discarded *replica.Replica, peer identity.ReplicaID, recoveryTimestamp hlc.Timestamp) {
 	store.reportGivenUp(discarded, recoveryTimestamp)
+	for _, child := range store.dataShards {
+		if child.replica != nil && child.replica != discarded && discarded.GetShardID() != identity.DirectoryShardID &&
+			slices.ContainsFunc(discarded.GetGivenUpRecoveries(), child.replica.GetState().Descriptor.HasRecovery) {
+			store.reportGivenUp(child.replica, hlc.MaxTimestamp)
+			store.removeShard(child)
+		}
+	}
 	store.stopUntilSnapshot(discarded, errGivenUp)
 	if local := store.shardsByID[discarded.GetShardID()]; discarded.GetState().Descriptor.FindReplica(peer.GetNode()).GetReplicaID() != peer {
 		local.peers = append(slices.Clip(local.peers), &pb.ReplicaDescriptor{Id: uint64(peer)})
@@ -71,7 +78,19 @@ func (store *Store) removeGivenUpShards(descriptor *pb.ShardDescriptor) {
 	}
 }
 
-// isOfLaterEpoch reports whether the replica has applied a recovery that a descriptor or message of epoch does not know.
-func (local *localShard) isOfLaterEpoch(epoch identity.Epoch) bool {
-	return local.replica != nil && local.replica.GetState().Descriptor.GetEpoch() > epoch
+// getEpoch returns the epoch that the replica has applied, or zero if it does not run.
+func (local *localShard) getEpoch() identity.Epoch {
+	if local.replica == nil {
+		return 0
+	}
+	return local.replica.GetState().Descriptor.GetEpoch()
+}
+
+// hasRecoveryUnknownTo reports whether the replica has applied a recovery that descriptor's lineage lacks.
+func (local *localShard) hasRecoveryUnknownTo(descriptor *pb.ShardDescriptor) bool {
+	if local.replica == nil {
+		return false
+	}
+	order, isConflict := descriptor.CompareLineage(local.replica.GetState().Descriptor)
+	return order < 0 || isConflict
 }

@@ -120,7 +120,7 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && !local.isOfLaterEpoch(descriptor.GetEpoch()) && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && !local.hasRecoveryUnknownTo(descriptor) && provesRemoval(descriptor, local.replicaID) {
 		store.removeShard(local)
 	}
 }
@@ -205,8 +205,10 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.replica != nil && local.replicaID == message.To:
 		local.replica.HandleMessage(message)
 		return
-	case local.isBusy, local.isOfLaterEpoch(message.Epoch):
+	case local.isBusy, local.getEpoch() > message.Epoch:
 		return
+	case local.getEpoch() != 0 && local.getEpoch() != message.Epoch:
+		// The sender's lineage may lack that epoch. The descriptor of its snapshot decides.
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
 		store.removeShard(local)
 	}

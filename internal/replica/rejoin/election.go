@@ -17,9 +17,9 @@ type campaign struct {
 	isWon bool
 }
 
-// mayGiveUpEntries reports whether the election relies on an operator's permit.
-func (campaign *campaign) mayGiveUpEntries() bool {
-	return slices.ContainsFunc(campaign.participants, func(voter Participant) bool { return voter.Incarnation == 0 || voter.IsLossAccepted })
+// MayGiveUpEntries reports whether an election among participants relies on an operator's permit.
+func MayGiveUpEntries(participants []Participant) bool {
+	return slices.ContainsFunc(participants, func(voter Participant) bool { return voter.Incarnation == 0 || voter.IsLossAccepted })
 }
 
 func comparePositions(left, right Position) int {
@@ -49,7 +49,7 @@ func (machine *Machine) handleNomination(view *View, nomination Nomination) []Ac
 	}
 	machine.joinRecoveryElection(view, nomination.NextIncarnation)
 	machine.campaign = campaign{term: nomination.HighestTerm + 1, participants: nomination.Participants}
-	if machine.campaign.mayGiveUpEntries() {
+	if MayGiveUpEntries(machine.campaign.participants) {
 		machine.campaign.term = max(machine.campaign.term, nomination.RecoveryTerm)
 	}
 	return []Action{StartCampaign{machine.campaign.term}}
@@ -106,7 +106,7 @@ func (machine *Machine) handleLeadershipStart(view *View) []Action {
 			applicant{id: vote.From, incarnation: vote.Voter, timestamp: timestamp, index: index, hasVoted: true, isWaiting: true})
 	}
 	proposal := ProposeRejoinOfAll{Timestamp: timestamp}
-	if machine.campaign.mayGiveUpEntries() {
+	if MayGiveUpEntries(machine.campaign.participants) {
 		proposal.Epoch = identity.GetEpoch(view.Term)
 	}
 	machine.campaign, machine.admission = campaign{}, admission{term: view.Term, index: index, timestamp: timestamp}

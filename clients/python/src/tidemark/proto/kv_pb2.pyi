@@ -379,20 +379,30 @@ class ReplicaDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., role: _Optional[_Union[ReplicaRole, str]] = ..., replaces_id: _Optional[int] = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
-    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence")
+    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence", "lineage")
     ID_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     NEXT_REPLICA_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
     id: int
     start: bytes
     end: bytes
     generation: int
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaDescriptor]
     next_replica_sequence: int
-    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ...) -> None: ...
+    lineage: _containers.RepeatedCompositeFieldContainer[ShardRecovery]
+    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ...) -> None: ...
+
+class ShardRecovery(_message.Message):
+    __slots__ = ("epoch", "shard_start")
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SHARD_START_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
+    shard_start: bytes
+    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("shard", "leader_node_id", "term")

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/routing"
+)
+
+func (node *testNode) getDescriptor(id identity.ShardID) *pb.ShardDescriptor {
+	info, _ := node.findReplica(id)
+	return info.Descriptor
+}
+
+// recoverOn permits a recovery of shard id on nodes, and waits until each has applied it.
+func (cluster *testCluster) recoverOn(id identity.ShardID, nodes []*testNode) {
+	cluster.t.Helper()
+	previous := nodes[0].getDescriptor(id).GetEpoch()
+	cluster.world.RunFor(2 * time.Second)
+	cluster.sendPermit(cluster.makePermitOf(id, nodes))
+	cluster.waitUntil("the recovery", 10*time.Second, func() bool {
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool { return node.getDescriptor(id).GetEpoch() == previous })
+	})
+}
+
+// recoverTwice recovers on nodes 1 to 3, whose clocks are off by firstOffset, and calls write. It then recovers
+// on nodes 3 to 5 with secondOffset. Node 3 has a disk from before the first recovery. Nodes 1 and 2 stay down.
+func (cluster *testCluster) recoverTwice(firstOffset, secondOffset time.Duration, write func()) {
+	cluster.put("first", "value")
+	cluster.world.RunFor(time.Second)
+	copies := cluster.copyDisks()
+	for _, node := range cluster.nodes {
+		node.cutPower()
+	}
+	for _, node := range cluster.nodes[:3] {
+		cluster.startNode(node)
+		node.process.SetClockOffset(firstOffset)
+	}
+	cluster.recoverOn(testShardID, cluster.nodes[:3])
+	write()
+	cluster.world.RunFor(time.Second)
+	cluster.nodes[0].cutPower()
+	cluster.nodes[1].cutPower()
+	cluster.restoreDisks(copies, cluster.nodes[2:]...)
+	for _, node := range cluster.nodes[2:] {
+		node.process.SetClockOffset(secondOffset)
+	}
+	cluster.recoverOn(testShardID, cluster.nodes[2:])
+}
+
+func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 5)
+	cluster.recoverTwice(time.Hour, 0, func() {})
+	timestamp := cluster.put("later", "value")
+	cluster.splitShard("m", childID)
+	cluster.world.RunFor(time.Second)
+	cluster.startNode(cluster.nodes[0])
+	cluster.startNode(cluster.nodes[1])
+	cluster.world.RunFor(5 * time.Second)
+	returned := cluster.nodes[0].getDescriptor(testShardID)
+	moved := proto.CloneOf(returned)
+	moved.Replicas = moved.Replicas[:2]
+	for _, node := range cluster.nodes[2:] {
+		node.process.Post(func() {
+			node.store.ObserveDescriptor(moved)
+			node.store.deliverMessage(&replica.Message{Kind: replica.KindProbe, Shard: testShardID, Epoch: moved.GetEpoch(),
+				From: moved.Replicas[0].GetReplicaID(), To: identity.MakeReplicaID(moved.NextReplicaSequence, node.id)})
+		})
+	}
+	cluster.world.RunFor(time.Second)
+	for _, node := range cluster.nodes[2:] {
+		require.Zero(t, node.store.GetStats().GivenUpReplicas)
+		require.NotNil(t, node.getDescriptor(childID))
+		cluster.requireValueOnReplica(node, "later", timestamp, "value")
+	}
+	assert.Equal(knownbug.ExpectFailure(t, "recovery-conflict-unresolved"),
+		cluster.nodes[2].getDescriptor(testShardID).GetEpoch(), returned.GetEpoch(), "epoch of a returned replica")
+}
+
+func TestReplicaOfAnEarlierRecoveryIsRebuiltOnceAQuorumHasLeftIt(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.recoverTwice(0, 0, func() {
+		cluster.putRows("given-up", 3)
+		cluster.splitShard("m", testShardID+1)
+	})
+	timestamp := cluster.putRows("later", 3)
+	returned := cluster.nodes[0]
+	cluster.connectGroups(cluster.nodes[:4])
+	cluster.startNode(returned)
+	cluster.world.RunFor(5 * time.Second)
+	require.Zero(t, returned.store.GetStats().GivenUpReplicas, "two of five voters are in the other history")
+
+	cluster.connectGroups(cluster.nodes)
+	cluster.startNode(cluster.nodes[1])
+	cluster.world.RunFor(5 * time.Second)
+	cluster.requireRowsOnEveryNode("later", 3, timestamp, "value")
+	cluster.requireRowsOnEveryNode("given-up", 3, timestamp, "")
+	require.Len(t, returned.store.ListGivenUpWrites(), 2)
+	require.Nil(t, returned.getDescriptor(testShardID+1))
+}
+
+func TestRecoveryWaitsForAClockReference(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	for _, node := range cluster.nodes {
+		node.cutPower()
+	}
+	for index, node := range cluster.nodes[:3] {
+		cluster.startNode(node)
+		node.process.SetClockOffset(time.Duration(index+1) * time.Hour)
+	}
+	cluster.world.RunFor(2 * time.Second)
+	cluster.sendPermit(cluster.makePermit(testShardID))
+	cluster.requireNoLeader(testShardID)
+}
+
+// The child's epoch is the higher one.
+func TestRecoveredChildOfAGivenUpSplitIsRemoved(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 5)
+	cluster.put("first", "value")
+	copies := cluster.copyDisks()
+	cluster.splitShard("m", childID)
+	cluster.world.RunFor(2 * time.Second)
+	splitCopies := cluster.copyDisks()
+	cluster.nodes[3].cutPower()
+	cluster.nodes[4].cutPower()
+	cluster.restoreDisks(copies, cluster.nodes[:3]...)
+	cluster.recoverOn(testShardID, cluster.nodes[:3])
+	parent := cluster.nodes[0].getDescriptor(testShardID)
+	cluster.nodes[0].cutPower()
+	cluster.nodes[1].cutPower()
+	cluster.restoreDisks(splitCopies, cluster.nodes[2:]...)
+	cluster.recoverOn(childID, cluster.nodes[2:])
+
+	node := cluster.nodes[4]
+	child := node.getDescriptor(childID)
+	require.Greater(t, child.GetEpoch(), parent.GetEpoch())
+	for _, descriptors := range [][]*pb.ShardDescriptor{{parent, child}, {child, parent}} {
+		routes := routing.NewCache()
+		routes.UpdateAll([]*pb.Route{{Shard: descriptors[0]}, {Shard: descriptors[1]}})
+		assert.Equal(t, parent.Id, routes.Find([]byte("m")).Shard.Id)
+	}
+	node.process.Post(func() { node.store.ObserveDescriptor(parent) })
+	cluster.waitUntil("the child's removal", 5*time.Second, func() bool { return node.getDescriptor(childID) == nil })
+}
+
+func TestRecoveriesWithClocksBeforeTheOriginHaveDifferentEpochs(t *testing.T) {
+	const offset = -30 * 365 * 24 * time.Hour
+	cluster := startTestCluster(t, 5)
+	var firstEpoch identity.Epoch
+	cluster.recoverTwice(offset, offset, func() { firstEpoch = cluster.nodes[0].getDescriptor(testShardID).GetEpoch() })
+	require.NotEqual(t, firstEpoch, cluster.nodes[2].getDescriptor(testShardID).GetEpoch())
+}
