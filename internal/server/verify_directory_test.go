@@ -14,7 +14,11 @@ import (
 func TestVerifyComparesTheDirectory(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
-	stream, err := pb.NewAdminClient(dialNode(t, cluster.Nodes[0])).Verify(t.Context(), &pb.VerifyRequest{IncludeDirectory: true})
+	admin := pb.NewAdminClient(dialNode(t, cluster.Nodes[0]))
+	// A node is ready before the directory has its first rows. This call returns only once the directory serves.
+	_, err := admin.FinalizeVersion(t.Context(), &pb.FinalizeVersionRequest{Version: 1})
+	require.NoError(t, err)
+	stream, err := admin.Verify(t.Context(), &pb.VerifyRequest{IncludeDirectory: true})
 	require.NoError(t, err)
 	for _, expected := range []identity.ShardID{2, identity.DirectoryShardID} {
 		verification, err := stream.Recv()
