@@ -121,6 +121,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 ## Measurements
 
 - [The baseline](baseline.md)
+- [What the bug fixes cost together](cost-of-the-fixes.md)
 - [Operating points, and PostgreSQL as the peer](operating-points.md)
 - [Choosing the loads for the comparison with etcd](etcd-comparison.md)
 - [What real machines revealed](real-machines.md)
@@ -132,6 +133,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 |---|---|
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | open |
+| [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [A voter that a given-up move had erased is not rebuilt](bug-given-up-move-erased-voter.md) | open |
@@ -144,6 +146,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
+| [Replicas of two recoveries that did not know each other can wait for the operator](bug-recovery-conflict-unresolved.md) | open |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
 | [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | open |
 | [A restart between the snapshots of a parent and its child makes the child Unproven](bug-restart-between-split-snapshots.md) | open |
@@ -182,10 +185,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Reads that reached their deadline leaked the response budget](bug-cancelled-read-leak.md) | fixed |
 | [The default `--memory` ignored `memory.high`](bug-cgroup-memory-high.md) | fixed |
 | [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
+| [One recovery gave up a split and also recovered its child](bug-child-survives-given-up-split.md) | fixed |
 | [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
 | [A long round trip gave no clock reference](bug-clock-round-trip.md) | fixed |
 | [The console shows old, missing or wrong information](bug-console-false-reports.md) | fixed |
 | [A corrupt replica is never rebuilt on a disk that cannot hold it twice](bug-corrupt-rebuild-space.md) | fixed |
+| [Cutoffs waited behind the large writes of their connection](bug-cutoff-behind-writes.md) | fixed |
 | [`debug` commands failed on a read-only mount](bug-debug-read-only-mount.md) | fixed |
 | [`debug table` passed corrupt filter blocks](bug-debug-table-filters.md) | fixed |
 | [A decommission is accepted although the only spare node has no space](bug-decommission-ignores-full.md) | fixed |
@@ -206,6 +211,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
 | [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
 | [A node with two empty volumes recorded no loss](bug-empty-volumes-undetected.md) | fixed |
+| [One wrong clock let an earlier recovery replace a later one](bug-epoch-wrong-clock.md) | fixed |
 | [The time of erasure ignores a restored disk](bug-erased-timestamp-restored.md) | fixed |
 | [A damaged table removes the erasure lag, and ends its alert](bug-erasure-alert-absent.md) | fixed |
 | [The time of erasure moves past the deadline after an outage](bug-erasure-time-regression.md) | fixed |
@@ -266,6 +272,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A deposed leader kept an overwritten Rejoin](bug-overwritten-rejoin-retained.md) | fixed |
 | [Connections without a certificate made a TLS node exit](bug-peer-prefix-descriptors.md) | fixed |
 | [A pending sequence applied again with another ID timestamp](bug-pending-sequence-reuse.md) | fixed |
+| [Calls for an unavailable shard delayed those for healthy shards](bug-permit-starvation.md) | fixed |
 | [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
 | [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
 | [The Go client sent holds and seals to another cluster](bug-purge-calls-other-cluster.md) | fixed |
