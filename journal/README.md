@@ -161,6 +161,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A replica that release 0.1.0 moved away is erased without its logged split](bug-upgraded-split-erased.md) | open |
 | [A file that was absent for one start erased the intact log](bug-absent-file-erases-log.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
+| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
 | [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
@@ -205,7 +206,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A refused change of seals or holds had been applied](bug-denied-seal-applied.md) | fixed |
 | [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
 | [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
-| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
 | [A volume that was detached from a running node cost it its log](bug-detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
 | [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
@@ -244,8 +244,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
 | [Undoing an import's write deleted a live row](bug-import-overwrite-deletes-live.md) | fixed |
+| [A row that an import restored survived a second purge](bug-import-restore-survives-purge.md) | fixed |
 | [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
+| [A seal or a short history stopped an import's undo](bug-import-undo-stops-at-seal.md) | fixed |
+| [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
 | [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | fixed |

@@ -1,6 +1,6 @@
 # A destroyed node stayed a voter of a small cluster for good
 
-State: fixed
+State: partly fixed
 
 **Found by:** a model tester of the operator's interfaces.
 
@@ -13,10 +13,11 @@ voter.
 **Fix:** The planner removes a destroyed voter that no node is left to replace, through a joint configuration with an outgoing voter and no
 incoming one. Removing every such voter was rejected: a cluster of five would shrink to a quorum of two while it waits for machines. So only
 the fourth voter goes, and [never a fifth](bug-five-nodes-shrink.md). A cluster of four therefore keeps five voters, which costs no quorum,
-and `status` shows one as missing.
+but `status` shows one as missing and `verify` fails until a fifth node joins. Telling that voter from a cluster of five that waits for a
+machine needs a record of why each voter was added, which was not attempted.
 
 **Test:** `TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded`, and `TestDestroyedVoterIsRemovedDuringFaults`, which also passed with
-600 seeds. The exhaustive check has no such configuration.
+600 seeds. `TestClusterOfFourToleratesAFailureAfterADiskWasReplaced` has the remainder as an expected failure. The exhaustive check has no such configuration.
 
 **Cost:** One field in a peer message. A cluster of four that declares a disk destroyed commits on two of three disks until a new node
 joins.

@@ -65,6 +65,13 @@ type importer struct {
 	printTime time.Time
 	// undoneKey is that of the first imported row that was removed again, although its order against the purge is unknown.
 	undoneKey []byte
+	// replacedVersions holds the import's versions in a purge's window that a later write has replaced.
+	// restoredVersions holds those that have restored an overwritten row.
+	replacedVersions, restoredVersions map[versionKey]bool
+	// restoreError describes the first overwritten row that could not be restored.
+	restoreError error
+	// hasUnknownWrites is set if a write that the journal lacks may have been applied.
+	hasUnknownWrites bool
 	// sealedKey is that of the first row that a seal has refused.
 	sealedKey []byte
 	// failure is the first error that is not the file's.
@@ -104,6 +111,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return err
 	}
 	load := &importer{app: app, ctx: ctx, flags: flags, chunkKeys: map[string]bool{}, printTime: time.Now()}
+	load.replacedVersions, load.restoredVersions = map[versionKey]bool{}, map[versionKey]bool{}
 	load.purges = purgeFilter{app: app, exportTimestamp: hlc.Timestamp(flags.exportTimestamp), knownPurgeIDs: map[string]bool{}}
 	if !flags.restoresPurged {
 		if load.journal, err = app.createImportJournal(); err != nil {
@@ -141,9 +149,11 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 	isChecked := load.journal == nil || len(load.journal.chunks) == 0 || load.checkImportedRows(ctx)
 	doneCount := load.counts.getTotal()
 	switch {
-	case !isChecked:
-		return fmt.Errorf("%w; imported rows may have survived a purge that ran meanwhile: repeat those in 'tidemark purge list --since %d', "+
-			"and then run the command again", load.failure, load.purges.startTimestamp)
+	case !isChecked || load.hasUnknownWrites:
+		return fmt.Errorf("%w; if 'tidemark purge list --since %d' shows a purge of these keys, imported rows may have survived it, "+
+			"and running the import again does not remove them", load.failure, load.purges.startTimestamp)
+	case load.restoreError != nil:
+		return exitError{errors.Join(load.restoreError, load.failure), exitFailure}
 	case load.undoneKey != nil:
 		return fmt.Errorf("%w; that purge ran during the import, and rows that were reported as done are removed, so do not skip them", load.failure)
 	case load.failure != nil && doneCount == 0:

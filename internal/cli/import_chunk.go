@@ -18,6 +18,9 @@ const (
 	maxChunkBytes    = 8 << 20
 )
 
+// journaledWriteTimeout is the time for which the cluster answers a retry with its first result, less a margin.
+const journaledWriteTimeout = 9 * time.Minute
+
 func (load *importer) addRow(row client.Row) {
 	if load.rowCount++; load.rowCount <= load.flags.skipCount {
 		load.counts.SkippedCount++
@@ -50,7 +53,8 @@ func startCalls(rows []client.Row, start func(index int, done func(error))) (wai
 
 // sendChunk waits for the chunk in flight, and then starts to write the rows that were read since.
 func (load *importer) sendChunk() {
-	if load.finishChunk(); load.failure != nil || len(load.chunk) == 0 {
+	load.finishChunk()
+	if load.failure = cmp.Or(load.failure, load.ctx.Err()); load.failure != nil || len(load.chunk) == 0 {
 		return
 	}
 	var counts importCounts
@@ -61,6 +65,10 @@ func (load *importer) sendChunk() {
 		if rows, load.failure = load.removePurgedRows(rows, &counts); load.failure != nil {
 			return
 		}
+	}
+	ctx, cancel := load.ctx, context.CancelFunc(func() {})
+	if !load.flags.restoresPurged { // The journal needs the outcome of every write.
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), max(load.app.timeout, journaledWriteTimeout))
 	}
 	var batch client.Batch
 	commitTimestamps := make([]client.Timestamp, len(rows))
@@ -73,14 +81,18 @@ func (load *importer) sendChunk() {
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
 		}
-		load.cluster.WriteAsync(load.ctx, &batch, func(result client.WriteResult, err error) {
+		load.cluster.WriteAsync(ctx, &batch, func(result client.WriteResult, err error) {
 			commitTimestamps[index] = result.CommitTimestamp
 			done(err)
 		})
 	})
 	load.waitForChunk = func() (_ importCounts, failure error) {
+		defer cancel()
 		var written, sealed []client.Row
 		for index, result := range waitForResults() {
+			if errors.Is(result, client.ErrOutcomeUnknown) && !load.flags.restoresPurged {
+				load.hasUnknownWrites = true
+			}
 			if errors.Is(result, client.ErrSealed) {
 				sealed = append(sealed, rows[index])
 				continue

@@ -2,18 +2,23 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
@@ -138,4 +143,97 @@ func TestImportRestoresNoDeletedRow(t *testing.T) {
 		target.requireExit(exitSuccess, "import", path)
 		assert.Empty(knownbug.ExpectFailure(t, "import-restores-deleted-rows"), target.readRows("scan", "--prefix", "c/"))
 	})
+}
+
+func TestImportUndoesItsWritesInASealedSpan(t *testing.T) {
+	t.Parallel()
+	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	rows, footer, _ := strings.Cut(readTestFile(t, runner.exportRows("a/", maxChunkRowCount+10)), footerStart)
+	cutoff := runner.fixCutoff("a/")
+	runner.requireExit(exitSuccess, "put", "a/00000", "overwritten")
+	finishImport := runner.startImport(rows, cutoff)
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "a/")
+	result := finishImport(footerStart + footer)
+	require.Zero(t, len(runner.readRows("scan", "--prefix", "a/")))
+	require.Equal(t, exitFailure, result.exitCode)
+	require.Contains(t, result.stderr, "may be lost, first that of a/00000")
+}
+
+// newTestImporter returns an importer with --overwrite whose export was made at exportTimestamp.
+func newTestImporter(t *testing.T, cluster *local.Cluster, exportTimestamp client.Timestamp) *importer {
+	command := &app{stderr: io.Discard, endpoints: cluster.GetEndpoints(), timeout: time.Minute, cutoffTimeout: time.Minute}
+	t.Cleanup(func() {
+		for _, cleanup := range command.cleanups {
+			cleanup()
+		}
+	})
+	load := &importer{
+		app: command, ctx: t.Context(), flags: &importFlags{overwritesRows: true}, chunkKeys: map[string]bool{},
+		purges:           purgeFilter{app: command, span: &keyspan.Span{}, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}},
+		replacedVersions: map[versionKey]bool{}, restoredVersions: map[versionKey]bool{},
+	}
+	var dialError, journalError error
+	load.cluster, dialError = command.dialClient(t.Context())
+	load.journal, journalError = command.createImportJournal()
+	require.NoError(t, errors.Join(dialError, journalError))
+	return load
+}
+
+// importOverlappedRow overwrites the live row a/1 between a purge's cutoff and its commit.
+func importOverlappedRow(t *testing.T, cluster *local.Cluster) (commandRunner, *importer) {
+	runner := newCommandRunner(t, cluster)
+	exported, err := strconv.ParseUint(runJSON[writeOutput](runner, "put", "a/1", "exported").CommitTimestamp, 10, 64)
+	require.NoError(t, err)
+	cutoff := runner.fixCutoff("a/")
+	runner.requireExit(exitSuccess, "put", "a/1", "live")
+	load := newTestImporter(t, cluster, client.Timestamp(exported))
+	load.addRow(client.Row{Key: []byte("a/1"), Value: []byte("exported"), Timestamp: client.Timestamp(exported)})
+	load.sendChunk()
+	load.finishChunk()
+	require.NoError(t, load.failure)
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+	return runner, load
+}
+
+func TestRowThatAnImportRestoredDoesNotSurviveASecondPurge(t *testing.T) {
+	t.Parallel()
+	runner, load := importOverlappedRow(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	cutoff := runner.fixCutoff("a/")
+	require.NoError(t, load.refreshReceipts(t.Context()))
+	require.Equal(t, []string{"a/1=live"}, runner.readRows("scan", "--prefix", "a/"))
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
+	require.Equal(t, importCounts{PurgedCount: 1}, load.counts)
+}
+
+func TestImportUndoesAWriteThatHasLeftTheHistory(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner, load := importOverlappedRow(t, cluster)
+	now := runner.fixCutoff("a/")
+	require.NoError(t, cluster.Kill())
+	localtest.StartCluster(t, local.Options{Directory: filepath.Dir(cluster.Nodes[0].DataDirectory), Settings: []string{"--history=2s", "--erasure-deadline=10s"}})
+	require.Eventually(t, func() bool {
+		return runner.runWithInput("", "get", "a/1", "--at", now).exitCode == exitInvalidInput
+	}, 2*time.Minute, 50*time.Millisecond)
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
+	require.ErrorIs(t, load.restoreError, client.ErrBelowGCThreshold)
+}
+
+func TestInterruptedImportJournalsItsWritesInFlight(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	load := newTestImporter(t, cluster, client.NewTimestamp(time.Now()))
+	ctx, interrupt := context.WithCancel(t.Context())
+	load.ctx, load.purges.receipts.refreshTime = ctx, time.Now().Add(time.Hour)
+	load.addRow(client.Row{Key: []byte("a/1")})
+	require.NoError(t, cluster.Nodes[0].SendSignal(syscall.SIGSTOP))
+	load.sendChunk()
+	interrupt()
+	time.AfterFunc(500*time.Millisecond, func() { _ = cluster.Nodes[0].SendSignal(syscall.SIGCONT) })
+	load.finishChunk()
+	require.Len(t, load.journal.chunks, 1)
 }

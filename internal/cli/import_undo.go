@@ -16,6 +16,14 @@ type versionKey struct {
 	timestamp client.Timestamp
 }
 
+// undoResult is what undoWrite has left in place of an imported version.
+type undoResult struct {
+	// restoredTimestamp is that of the put that has restored the overwritten value, or zero.
+	restoredTimestamp client.Timestamp
+	// restoreError is why an overwritten row that may be live could not be restored.
+	restoreError error
+}
+
 // undoOverlappedRows undoes the import's writes between the cutoff and the commit of a newly listed purge.
 // The shard could not know of that purge yet, and the rule lets such rows survive it.
 func (load *importer) undoOverlappedRows(ctx context.Context) error {
@@ -23,31 +31,13 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	// replaced holds the import's versions that a later write has replaced, perhaps another of the import.
-	replaced := map[versionKey]bool{}
 	for _, chunk := range load.journal.chunks {
 		rows, err := load.journal.findOverlappedRows(chunk, purges)
+		if err == nil {
+			err = load.undoWrites(ctx, rows)
+		}
 		if err != nil {
 			return err
-		}
-		waitForResults := startCalls(rows, func(index int, done func(error)) {
-			go func() { done(load.undoWrite(ctx, rows[index], replaced)) }()
-		})
-		for index, err := range waitForResults() {
-			row := rows[index]
-			if errors.Is(err, client.ErrPreconditionFailed) {
-				replaced[versionKey{string(row.Key), row.Timestamp}] = true
-				continue
-			} else if err != nil {
-				return fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(row.Key), err)
-			}
-			if load.failure == nil { // The counts omit a failed chunk.
-				load.counts.ImportedCount--
-				load.counts.PurgedCount++
-			}
-			if load.purges.exportTimestamp == 0 && !load.flags.skipsPurged && load.undoneKey == nil {
-				load.undoneKey = row.Key
-			}
 		}
 	}
 	load.purges.concurrentPurges = nil
@@ -57,33 +47,84 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 	return nil
 }
 
-// undoWrite deletes the version row, or restores the one that it overwrote if no purge covers that.
-// It fails with ErrPreconditionFailed if row is not the key's latest version.
-func (load *importer) undoWrite(ctx context.Context, row client.Row, replaced map[versionKey]bool) error {
-	var batch client.Batch
-	for timestamp := row.Timestamp; load.flags.overwritesRows; {
-		previous, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: timestamp - 1})
-		if err != nil {
-			return err
-		} else if !previous.Found {
-			break
-		}
-		if timestamp = previous.Row.Timestamp; replaced[versionKey{string(row.Key), timestamp}] {
+// undoWrites journals the puts that restore a row, because they can overlap another purge in turn.
+func (load *importer) undoWrites(ctx context.Context, rows []client.Row) (failure error) {
+	results := make([]undoResult, len(rows))
+	waitForResults := startCalls(rows, func(index int, done func(error)) {
+		go func() { done(load.undoWrite(ctx, rows[index], &results[index])) }()
+	})
+	var restored []client.Row
+	for index, err := range waitForResults() {
+		row, result := rows[index], results[index]
+		version := versionKey{string(row.Key), row.Timestamp}
+		if errors.Is(err, client.ErrPreconditionFailed) {
+			load.replacedVersions[version] = true
+			continue
+		} else if err != nil {
+			failure = cmp.Or(failure, fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(row.Key), err))
 			continue
 		}
-		batch.Put(row.Key, previous.Row.Value)
-		batch.RequireTimestamp(row.Key, row.Timestamp)
-		batch.RequireNotPurged(row.Key, timestamp, timestamp)
-		if _, err := load.cluster.Write(ctx, &batch); !errors.Is(err, client.ErrPreconditionFailed) {
+		// The counts omit a failed chunk, and a restored row.
+		if load.failure == nil && !load.restoredVersions[version] {
+			load.counts.ImportedCount--
+			load.counts.PurgedCount++
+		}
+		if result.restoredTimestamp != 0 {
+			restored = append(restored, client.Row{Key: row.Key, Timestamp: result.restoredTimestamp})
+			load.replacedVersions[version], load.restoredVersions[versionKey{version.key, result.restoredTimestamp}] = true, true
+		}
+		if result.restoreError != nil && load.restoreError == nil {
+			load.restoreError = fmt.Errorf("a purge ran during the import, whose rows are removed again, but values that --overwrite had replaced "+
+				"may be lost, first that of %.80s: %w", load.app.formatData(row.Key), result.restoreError)
+		}
+		if load.purges.exportTimestamp == 0 && !load.flags.skipsPurged && load.undoneKey == nil {
+			load.undoneKey = row.Key
+		}
+	}
+	return cmp.Or(failure, load.journal.appendRows(restored))
+}
+
+// undoWrite replaces the version row by the live one that it overwrote, and otherwise deletes it.
+// It fails with ErrPreconditionFailed if row is not the key's latest version.
+func (load *importer) undoWrite(ctx context.Context, row client.Row, result *undoResult) error {
+	if load.flags.overwritesRows {
+		var err error
+		switch result.restoredTimestamp, err = load.restoreRow(ctx, row); {
+		case result.restoredTimestamp != 0:
+			return nil
+		case errors.Is(err, client.ErrSealed), errors.Is(err, client.ErrBelowGCThreshold), errors.Is(err, client.ErrPermissionDenied):
+			result.restoreError = err
+		case err != nil && !errors.Is(err, client.ErrPreconditionFailed):
 			return err
 		}
-		break
 	}
-	batch.Reset()
+	var batch client.Batch
 	batch.Delete(row.Key)
 	batch.RequireTimestamp(row.Key, row.Timestamp)
 	_, err := load.cluster.Write(ctx, &batch)
 	return err
+}
+
+// restoreRow writes the version that row overwrote again, and returns the new timestamp. That is zero if
+// there was none, or a purge covers it.
+func (load *importer) restoreRow(ctx context.Context, row client.Row) (client.Timestamp, error) {
+	previous := row
+	for isOwn := true; isOwn; isOwn = load.replacedVersions[versionKey{string(row.Key), previous.Timestamp}] {
+		result, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: previous.Timestamp - 1})
+		if err != nil || !result.Found {
+			return 0, err
+		}
+		previous = result.Row
+	}
+	if load.purges.receipts.index.IsCoveredAfter(row.Key, previous.Timestamp, previous.Timestamp) {
+		return 0, nil
+	}
+	var batch client.Batch
+	batch.Put(row.Key, previous.Value)
+	batch.RequireTimestamp(row.Key, row.Timestamp)
+	batch.RequireNotPurged(row.Key, previous.Timestamp, previous.Timestamp)
+	written, err := load.cluster.Write(ctx, &batch)
+	return written.CommitTimestamp, err
 }
 
 // checkImportedRows applies the last purges to the imported rows. No later run could do that, so it waits
@@ -93,7 +134,10 @@ func (load *importer) checkImportedRows(ctx context.Context) (isFinished bool) {
 		detached := context.WithoutCancel(ctx)
 		err := load.purges.listReceipts(detached)
 		if err == nil {
-			err = load.undoOverlappedRows(detached)
+			restoredCount := len(load.restoredVersions)
+			if err = load.undoOverlappedRows(detached); len(load.restoredVersions) > restoredCount {
+				continue
+			}
 			if len(load.purges.concurrentPurges) == 0 {
 				load.failure = cmp.Or(load.failure, err, load.purges.checkExpiry())
 				return true

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // replaceDiskEarly gives a follower of the directory an empty disk at once. The directory accepts that the old one is destroyed only after its report
@@ -43,6 +46,26 @@ func TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded(t *testing.T) {
 		scenario.putKey(2, 1)
 		require.Nil(t, scenario.tryScan())
 	})
+}
+
+func TestClusterOfFourToleratesAFailureAfterADiskWasReplaced(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		scenario := startScenario(t, seed, makeSmallCluster(4))
+		scenario.putKey(1, 2)
+		scenario.replaceDiskEarly()
+		scenario.runFor(time.Minute)
+		for _, shard := range scenario.listShards() {
+			voters, _ := listVoterSets(shard.descriptor)
+			require.GreaterOrEqual(t, len(voters), 4)
+			assert.Len(knownbug.ExpectFailure(t, "destroyed-voter-remains"), voters, 4)
+		}
+		scenario.machines[0].kill(forever)
+		scenario.runFor(2 * time.Second)
+		scenario.putKey(2, 1)
+		require.Nil(t, scenario.tryScan())
+		require.NoError(t, scenario.failure)
+	}
 }
 
 func TestDestroyedVoterIsRemovedDuringFaults(t *testing.T) {
