@@ -117,6 +117,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 - [Review of the durability and identity fixes](durability-review.md)
 - [Test results of release 0.1.0](results-of-0.1.0.md)
 - [Review of replication and the cutoff fence](replication-review.md)
+- [Contradictions in the manual](contradictions.md)
+- [Untried leads](untried-leads.md)
 
 ## Measurements
 

@@ -15,4 +15,4 @@ for another one of 0.1.0 with the same number, until a compaction rewrites it. `
 
 **Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade` and `TestCacheOfAnotherClusterRemovesNoReplica`. `TestUpgradeRefusesASegmentOfAnotherNode` is expected to fail.
 
-**Cost.** Version 2 of the segment header has 12 more bytes. If the log is corrupt within the segments of an earlier release, the node refuses to start, and the operator replaces that volume.
+**Cost.** Version 2 of the segment header has 12 more bytes. If the log is corrupt within the segments of an earlier release, [all of it counts as corrupt](bug-upgraded-log-corruption.md).

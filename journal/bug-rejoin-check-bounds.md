@@ -6,7 +6,7 @@ State: open
 
 **How it showed:** By reading.
 
-**Cause:** It omits liveness, five voters with a membership change, and the child of a skipped split. Nothing tests a killed process's
+**Cause:** It omits liveness, five voters with a membership change, epochs and their lineages, and the removal of a voter. Nothing tests a killed process's
 direct write that ends after its successor has read the log.
 
 **What is left:** No fix was attempted.
