@@ -15,7 +15,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Three wrong clocks among the first five of a large cluster, or a long first round trip, set the clock reference. | `liveness/median_clock.go` |
 | A former leader of the directory resumes, and expires names by an old retention. | `purge/retention.go` |
 | A named purge that is retried after `ABORTED` counts as inherited, so `DISK_FULL` in the same call keeps its name and cutoff. | `purge/named.go` |
-| After SIGINT, an import's writes in flight are missing from its journal, and escape the undo. | `cli/import_chunk.go` |
 | With a silent leader, an export's timestamp is seconds old. | `cli/export.go` |
 | `export` syncs its file, but not the directory that names it. | `cli/export.go` |
 | A running export's renewal recreates a hold that an operator has released. | `cli/export_hold.go` |
