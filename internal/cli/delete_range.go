@@ -62,7 +62,7 @@ func newDeleteRangeCommand(app *app) *cobra.Command {
 		Use:   "delete-range SPAN...",
 		Short: "Remove the rows of one or more spans that were written at or before a cutoff",
 		Long: "Remove the rows of one or more spans that were written at or before a cutoff, atomically.\n" +
-			"The cutoff is fixed within --cutoff-timeout of the command's start: rows written after it survive.\n\n" + spanHelp,
+			"The cutoff is fixed within --cutoff-timeout of the command's start: rows written after it survive, except with --seal.\n\n" + spanHelp,
 		Example: "  tidemark delete-range --prefix acme/general/ --dry-run\n  tidemark delete-range --tuple 12 --written-before 90d --yes",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
