@@ -48,6 +48,9 @@ type Options struct {
 	Ownership identity.Ownership
 	// MustExist makes a directory without a manifest corrupt, even if it has no table.
 	MustExist bool
+	// DefersRemoval makes Open remove no table. The caller checks that the manifest is current, and then
+	// calls RemoveObsoleteFiles: a truncated or old manifest is valid, but lacks the newest tables.
+	DefersRemoval bool
 	// ScanCacheBytes bounds the deletion vectors, empty intervals and span summaries of all trees.
 	ScanCacheBytes int64
 	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
@@ -153,11 +156,17 @@ func Open(options Options) (*Engine, []Recovered, error) {
 		})
 	}
 	engine.pinKeptFiles()
+	if options.DefersRemoval {
+		return engine, recovered, nil
+	}
 	if err := engine.removeObsoleteFiles(); err != nil {
 		return nil, nil, errors.Join(err, engine.Close())
 	}
 	return engine, recovered, nil
 }
+
+// RemoveObsoleteFiles does the removal that Options.DefersRemoval left out of Open.
+func (engine *Engine) RemoveObsoleteFiles() error { return engine.removeObsoleteFiles() }
 
 // ReopenTree replaces the shard's tree with one at its last checkpoint, whose metadata it returns.
 // The shard must have had a tree since Open.

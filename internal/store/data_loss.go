@@ -183,7 +183,7 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 	options := store.options
 	store.volumes = &volumeFS{FS: options.FS, ownerFileName: options.getOwnerFileName()}
 	engineOptions := lsm.Options{
-		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized,
+		InspectMetadata: shard.InspectMetadata, Ownership: ownership, MustExist: options.IsInitialized, DefersRemoval: true,
 		FS: reservingFS{store.volumes, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,

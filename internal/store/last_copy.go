@@ -34,7 +34,8 @@ func (options *Options) checkDiscard(cause error) error {
 		return fileErr
 	}
 	return errors.Join(fmt.Errorf("%w; node %d keeps its files, because it knows no peer to copy one of its shards from. "+
-		"Restore the missing or damaged file and start again. To give up the data that depends on it, create the empty file %s",
+		"Restore the missing or damaged file and start again. To give up the data that depends on it, create the empty file %s. "+
+		"That repairs nothing: unless a peer has a copy, a shard that lacks a table or the manifest stays unavailable, even after `tidemark recover`",
 		cause, options.NodeID, options.getAcceptancePath()), err)
 }
 
@@ -49,11 +50,10 @@ func (options *Options) removeAcceptanceFile() error {
 }
 
 // recordLogLoss is raftlog.Options.OnDataLoss. After corruption, the log discards every later batch.
+// After a missing last segment, it reuses that segment's number, so the file could not be restored.
 func (store *Store) recordLogLoss(cause error) error {
-	if errors.Is(cause, raftlog.ErrCorruption) {
-		if err := store.options.checkDiscard(cause); err != nil {
-			return err
-		}
+	if err := store.options.checkDiscard(cause); err != nil {
+		return err
 	}
 	return store.recordNodeLoss(cause)
 }
@@ -76,7 +76,7 @@ func (store *Store) checkUnusableLogs(machines []*shard.Machine) error {
 	if local := store.shardsByID[key.ShardID]; local != nil {
 		return store.options.checkDiscard(local.corruption)
 	}
-	return store.options.checkDiscard(fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is an old copy", key.ShardID))
+	return store.options.checkDiscard(fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is truncated or an old copy", key.ShardID))
 }
 
 // hasEveryReplica reports whether every shard is known, and this node's replica of each has caught up.

@@ -65,6 +65,7 @@ func TestSoleVoterLosesNothingIfAFileIsAbsentForOneStart(t *testing.T) {
 		"tables":         func(tables, _ []string) []string { return tables },
 		"middle segment": func(_, segments []string) []string { return segments[len(segments)-2:][:1] },
 		"first segments": func(_, segments []string) []string { return segments[:len(segments)-2] },
+		"last segment":   func(_, segments []string) []string { return segments[len(segments)-1:] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, node := startSoleVoter(t)

@@ -207,6 +207,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 	if err := store.checkUnusableLogs(machines); err != nil {
 		return err
 	}
+	if err := store.engine.RemoveObsoleteFiles(); err != nil {
+		return err
+	}
 	if err := store.keepCorruptLogs(recovered); err != nil {
 		return err
 	}

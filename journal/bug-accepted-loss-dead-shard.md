@@ -1,0 +1,15 @@
+# A shard stays unavailable after its only node accepts the loss of a table
+
+State: open
+
+A model tester of the storage fixes removed one table of a one-node cluster and created `accept-data-loss`, as the start error advised. The node started, but the shard
+accepted no put or purge, and `recover` did nothing. After the loss of the manifest, that held for every shard and the directory.
+
+**Cause.** The file only lets the start discard the log. The replica still waits for a snapshot, which no peer can send.
+
+**Not fixed.** No operation creates a shard again without its rows, and none was attempted. The start error and the runbook say that the shard stays unavailable.
+Restore the file, or export the other shards into a new cluster.
+
+**Test.** `TestSoleVoterServesItsShardAfterAnAcceptedLoss`, expected to fail.
+
+**Cost.** None.
