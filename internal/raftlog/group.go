@@ -31,6 +31,8 @@ type Group struct {
 	// cache holds the entries of the last len(cache) slots, among them all that are not durable.
 	cache      []raft.Entry
 	entryBytes int64
+	// rewrittenIndex is the last entry that was durable before the latest Rewrite, and has not been replaced.
+	rewrittenIndex uint64
 	// prefetchWaiters is empty unless a prefetch is in progress.
 	prefetchWaiters []func()
 }
@@ -95,7 +97,7 @@ func (group *Group) writeRecord(record *Record, entries []raft.Entry, lowestTime
 
 // applyRecordHeader applies all of record but its entries, both live and during recovery.
 func (group *Group) applyRecordHeader(record *Record) {
-	group.state = record.State
+	group.state, group.rewrittenIndex = record.State, min(group.rewrittenIndex, record.PreviousIndex)
 	if !record.IsRemoval && group.hasEntry(record.PreviousIndex, record.PreviousTerm) {
 		group.discardSuffix(int(record.PreviousIndex - group.baseIndex))
 		return
@@ -176,7 +178,9 @@ func (group *Group) Rewrite() {
 		lowestTimestamp = min(lowestTimestamp, group.log.getSegment(location.segment).own.lowestTimestamp)
 	}
 	group.log.stats.RewrittenCount += uint64(len(entries))
+	syncedIndex := group.GetSyncedIndex()
 	group.Append(slices.Clone(entries), group.state, lowestTimestamp)
+	group.rewrittenIndex = syncedIndex
 }
 
 // Remove deletes the group, durably with the next write. It must not be appended to afterwards.

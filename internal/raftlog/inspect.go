@@ -1,8 +1,8 @@
 package raftlog
 
-// GetSyncedIndex returns the index through which the entries are durable. It falls while Rewrite is in progress.
+// GetSyncedIndex returns the index through which the entries are durable. During a Rewrite their earlier copies count.
 func (group *Group) GetSyncedIndex() uint64 {
-	return group.baseIndex + uint64(group.countEntriesBefore(group.log.syncedEnd))
+	return max(group.rewrittenIndex, group.baseIndex+uint64(group.countEntriesBefore(group.log.syncedEnd)))
 }
 
 // GetLastSequence returns the number of the batch whose sync makes every entry durable, or zero if they are.
