@@ -1,6 +1,6 @@
 # After a recovery, a tenant's routes contain a key of another tenant
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the epochs. It is a regression: the descriptors of `128b67c` had no lineage.
 
@@ -9,8 +9,9 @@ user with only `read` on `b/`. It still did after a split at `b/`, because every
 
 **Cause:** `Policy.ClipRoutes` narrows a descriptor's `Start` and `End`, but copies the `ShardStart` of each recovery in its `Lineage`.
 
-**What is left:** No fix was attempted, for lack of time. Clients order routes by these keys, and two narrowed keys can be equal, so
-narrowing them is not enough. A number with the same order could replace the key. Removing the lineage from clipped routes would leave
-those clients with the order of generations.
+**Fix:** A clipped route has no lineage. Narrowing its keys was rejected: clients order routes by them, and two narrowed keys can be equal.
+
+**Cost:** A tenant's client orders routes only by generation, as earlier clients do. If a child whose split was given up has been recovered
+separately, such a client can keep its route until it restarts. A number with the order of the keys would avoid that.
 
 **Test:** `TestClippedRouteOfARecoveredShardHasNoForeignKey` in `internal/security`.

@@ -7,7 +7,8 @@ import (
 )
 
 // ClipRoutes hides the shard boundaries outside user's spans, which are keys of others. It drops the
-// routes without a key on which user has a permission, and narrows the rest. It modifies no route.
+// routes without a key on which user has a permission, and narrows the rest, whose lineages also hold
+// such keys. It modifies no route.
 func (policy *Policy) ClipRoutes(user string, routes []*pb.Route) (clipped []*pb.Route) {
 	granted := policy.users[user]
 	if granted.level >= LevelMonitor {
@@ -19,7 +20,7 @@ func (policy *Policy) ClipRoutes(user string, routes []*pb.Route) (clipped []*pb
 			continue
 		}
 		route = proto.CloneOf(route)
-		route.Shard.Start, route.Shard.End = span.Start, span.End
+		route.Shard.Start, route.Shard.End, route.Shard.Lineage = span.Start, span.End, nil
 		clipped = append(clipped, route)
 	}
 	return clipped

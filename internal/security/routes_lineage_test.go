@@ -3,12 +3,10 @@ package security
 import (
 	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestClippedRouteOfARecoveredShardHasNoForeignKey(t *testing.T) {
@@ -24,5 +22,5 @@ func TestClippedRouteOfARecoveredShardHasNoForeignKey(t *testing.T) {
 	}
 	require.NotContains(t, encodeClippedRoute(), foreignKey)
 	descriptor.Lineage = []*pb.ShardRecovery{{Epoch: 1, ShardStart: descriptor.Start}}
-	assert.NotContains(knownbug.ExpectFailure(t, "lineage-reveals-keys"), encodeClippedRoute(), foreignKey)
+	require.NotContains(t, encodeClippedRoute(), foreignKey)
 }
