@@ -17,6 +17,6 @@ the replica for five attempts would pin the node's log for five minutes. An unre
 likewise.
 
 **Test:** `TestGetOfABadSectorIsServedByAnotherLeader` and `TestSnapshotOfABadSectorIsSentByAnotherLeader` in `internal/store`;
-`TestPreconditionOnABadSectorStopsNoNode` is expected to fail.
+`TestPreconditionOnABadSectorStopsNoNode` and `TestNodeStartsWithAnUnreadableFile` are expected to fail.
 
 **Cost:** None known.

@@ -9,7 +9,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 |---|---|
 | A recovery leader's empty entry survives without its `Rejoin`. An election of all five then gives up entries without a new epoch. | `replica/rejoin/election.go` |
 | A given-up child that is partitioned from the recovered nodes keeps acknowledging writes. | `store/given_up.go` |
-| `removeGivenUpShards` skips a corrupt child, which has no running replica. | `store/given_up.go` |
 | A recovery of the directory gives up the registration of a node that stays down, so erasure and repair ignore it. | `directory/recovery.go` |
 | A machine that is restored with its memory keeps its boot ID, so `isOutdated` hides its restored disk. | `directory/service_reports.go` |
 | Three wrong clocks among the first five of a large cluster, or a long first round trip, set the clock reference. | `liveness/median_clock.go` |
@@ -44,16 +43,11 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 
 | Remainder | Where |
 |---|---|
-| An unreadable log segment, manifest or table index [stops the node](bug-bad-sector-exit.md). | `store/failure.go` |
 | A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot_sender.go` |
 | With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/state_memory.go` |
-| A prepared write holds back its shard's GC threshold, and so erasure, while its home shard has no quorum. | `shard/apply.go` |
-| The `RemoveSeal` that ends a purge without edits [unseals an offboarded tenant](bug-edit-survives-purge.md) in its span. | `purge/seals.go` |
 | Two recoveries [get the same epoch](bug-epoch-wrong-clock.md) by chance, or a child of a [conflicting one](bug-recovery-conflict-unresolved.md) serves old routes. | `store/given_up.go` |
 | A receipt of 0.1.0 whose shard was over 10 minutes ahead [expires under a hold](bug-held-name-expired.md). | `purge/expiry_cutoff.go` |
-| If several links are cut and no voter reaches all replicas, [one replica waits](bug-known-cut-link.md). | `store/cut_links.go` |
-| About ten tenants that exhaust their quotas [fill the tenants' part of the holds](bug-hold-quota-exhaustion.md). | `purge/hold_quota.go` |
 | `GetPurge` names the holds that delay a purge [from an unconfirmed copy](bug-stale-hold-list.md). | `purge/erasure.go` |
 | `tidemark_under_replicated_shards` omits a live node that lacks its replica. | `server/collector.go` |
 | Python credentials that `load_credentials` did not make [accept any common name](bug-server-name-unchecked.md). | `/clients/python/src/tidemark/_endpoint.py` |

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/knownbug"
@@ -90,4 +93,28 @@ func TestReplicasThatShareACorruptTableAreRebuiltOnADiskThatHoldsThemOnce(t *tes
 
 	require.NoError(t, damaged.fileSystem.Remove("/data/filler"))
 	cluster.waitUntil("the rebuild", time.Minute, areBothVerified)
+}
+
+func TestNodeStartsWithAnUnreadableFile(t *testing.T) {
+	for _, suffix := range []string{".log", "MANIFEST", ".table"} {
+		t.Run(suffix, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			cluster.requestCheckpoints()
+			damaged := cluster.listFollowers()[0]
+			damaged.kill()
+			paths := damaged.fileSystem.ListFiles()
+			damagedPath := paths[slices.IndexFunc(paths, func(path string) bool { return strings.HasSuffix(path, suffix) })]
+			damaged.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+				if operation == memfs.OperationRead && path == damagedPath {
+					return syscall.EIO
+				}
+				return nil
+			})
+			err := cluster.tryStartNode(damaged)
+			if err != nil {
+				require.ErrorIs(t, err, syscall.EIO)
+			}
+			assert.NoError(knownbug.ExpectFailure(t, "bad-sector-exit"), err)
+		})
+	}
 }
