@@ -37,7 +37,15 @@ type importCounts struct {
 }
 
 func (counts *importCounts) getTotal() uint64 {
-	return counts.ImportedCount + counts.ExistingCount + counts.PurgedCount + counts.SkippedCount + counts.sealedCount
+	return counts.ImportedCount + counts.ExistingCount + counts.PurgedCount + counts.SkippedCount
+}
+
+// getDoneCount returns the number of leading rows that a later run may skip. It ends before a row that a seal has refused.
+func (load *importer) getDoneCount() uint64 {
+	if load.counts.sealedCount > 0 {
+		return load.countBeforeSeal
+	}
+	return load.counts.getTotal()
 }
 
 // importer reads one file and writes its rows.
@@ -74,6 +82,8 @@ type importer struct {
 	hasUnknownWrites bool
 	// sealedKey is that of the first row that a seal has refused.
 	sealedKey []byte
+	// countBeforeSeal is the number of rows before the chunk of sealedKey.
+	countBeforeSeal uint64
 	// failure is the first error that is not the file's.
 	failure error
 }
@@ -147,9 +157,10 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		load.finishChunk()
 	}
 	isChecked := load.journal == nil || len(load.journal.chunks) == 0 || load.checkImportedRows(ctx)
-	doneCount := load.counts.getTotal()
+	doneCount := load.getDoneCount()
 	switch {
 	case !isChecked || load.hasUnknownWrites:
+		load.failure = cmp.Or(load.failure, errors.New("the outcome of some writes is unknown"))
 		return fmt.Errorf("%w; if 'tidemark purge list --since %d' shows a purge of these keys, imported rows may have survived it, "+
 			"and running the import again does not remove them", load.failure, load.purges.startTimestamp)
 	case load.restoreError != nil:

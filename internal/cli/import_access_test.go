@@ -23,6 +23,10 @@ func TestImportContinuesAfterASealedSpan(t *testing.T) {
 	stderr := runner.requireExit(exitSealed, "import", writeTestFile(t, makeImportLines("a/", maxChunkRowCount+1)+makeImportLines("c/", 1))).stderr
 	require.Contains(t, stderr, "4,096 rows, the first with the key a/00001")
 	require.Len(t, runner.readRows("scan", "--prefix", "c/"), 1)
+
+	// A later run must not skip the refused rows.
+	lines := makeImportLines("d/", maxChunkRowCount) + makeImportLines("a/", 2) + makeImportLines("e/", maxChunkRowCount) + "bad line"
+	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr, "(4,096 rows before that are done")
 }
 
 func TestTenantImportsAFileWithoutAHeader(t *testing.T) {

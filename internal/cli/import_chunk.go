@@ -21,6 +21,11 @@ const (
 // journaledWriteTimeout is the time for which the cluster answers a retry with its first result, less a margin.
 const journaledWriteTimeout = 9 * time.Minute
 
+// newJournaledContext returns the context of a write whose outcome the journal needs. An interrupt does not end it.
+func (load *importer) newJournaledContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), max(load.app.timeout, journaledWriteTimeout))
+}
+
 func (load *importer) addRow(row client.Row) {
 	if load.rowCount++; load.rowCount <= load.flags.skipCount {
 		load.counts.SkippedCount++
@@ -67,8 +72,8 @@ func (load *importer) sendChunk() {
 		}
 	}
 	ctx, cancel := load.ctx, context.CancelFunc(func() {})
-	if !load.flags.restoresPurged { // The journal needs the outcome of every write.
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), max(load.app.timeout, journaledWriteTimeout))
+	if !load.flags.restoresPurged {
+		ctx, cancel = load.newJournaledContext(ctx)
 	}
 	var batch client.Batch
 	commitTimestamps := make([]client.Timestamp, len(rows))
@@ -198,12 +203,18 @@ func (load *importer) finishChunk() {
 	if err != nil {
 		return
 	}
+	load.countBeforeSeal = load.getDoneCount()
 	load.counts.ImportedCount += counts.ImportedCount
 	load.counts.ExistingCount += counts.ExistingCount
 	load.counts.PurgedCount += counts.PurgedCount
 	load.counts.sealedCount += counts.sealedCount
 	if time.Since(load.printTime) >= progressInterval {
 		load.printTime = time.Now()
-		load.app.printProgress("The first %d rows are done, %d of them imported.", load.counts.getTotal(), load.counts.ImportedCount)
+		if sealedCount := load.counts.sealedCount; sealedCount > 0 {
+			load.app.printProgress("The first %d rows are done. In all, %d are imported, and seals have refused %d.",
+				load.getDoneCount(), load.counts.ImportedCount, sealedCount)
+		} else {
+			load.app.printProgress("The first %d rows are done, %d of them imported.", load.getDoneCount(), load.counts.ImportedCount)
+		}
 	}
 }

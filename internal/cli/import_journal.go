@@ -25,6 +25,8 @@ type journalChunk struct {
 	length                     int
 	span                       keyspan.Span
 	minTimestamp, maxTimestamp hlc.Timestamp
+	// unwritten holds the records if the file has refused them.
+	unwritten []byte
 }
 
 // journalHeaderBytes precede each key: its timestamp, and its length.
@@ -54,6 +56,8 @@ func (journal *importJournal) appendRows(rows []client.Row) error {
 	}
 	chunk.length, chunk.span = len(records), keyspan.Span{Start: []byte(firstKey), End: keyspan.GetSuccessor([]byte(lastKey))}
 	if _, err := journal.file.WriteAt(records, chunk.offset); err != nil {
+		chunk.unwritten = records
+		journal.chunks = append(journal.chunks, chunk)
 		return fmt.Errorf("write the import's journal: %w", err)
 	}
 	journal.chunks, journal.size = append(journal.chunks, chunk), journal.size+int64(chunk.length)
@@ -68,9 +72,12 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 	if len(purges) == 0 {
 		return nil, nil
 	}
-	records := make([]byte, chunk.length)
-	if _, err := journal.file.ReadAt(records, chunk.offset); err != nil {
-		return nil, fmt.Errorf("read the import's journal: %w", err)
+	records := chunk.unwritten
+	if records == nil {
+		records = make([]byte, chunk.length)
+		if _, err := journal.file.ReadAt(records, chunk.offset); err != nil {
+			return nil, fmt.Errorf("read the import's journal: %w", err)
+		}
 	}
 	for len(records) > 0 {
 		end := journalHeaderBytes + binary.LittleEndian.Uint32(records[8:])

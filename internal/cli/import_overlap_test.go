@@ -237,3 +237,62 @@ func TestInterruptedImportJournalsItsWritesInFlight(t *testing.T) {
 	load.finishChunk()
 	require.Len(t, load.journal.chunks, 1)
 }
+
+func TestImportUndoesRowsThatItsJournalCouldNotStore(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	exported, err := strconv.ParseUint(runJSON[writeOutput](runner, "put", "a/1", "exported").CommitTimestamp, 10, 64)
+	require.NoError(t, err)
+	cutoff, load := runner.fixCutoff("a/"), newTestImporter(t, cluster, client.Timestamp(exported))
+	require.NoError(t, load.journal.file.Close())
+	load.addRow(client.Row{Key: []byte("a/1"), Timestamp: client.Timestamp(exported)})
+	load.sendChunk()
+	load.finishChunk()
+	require.ErrorContains(t, load.failure, "write the import's journal")
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
+}
+
+func TestUndoOutlastsTheContextOfItsImport(t *testing.T) {
+	t.Parallel()
+	runner, load := importOverlappedRow(t, localtest.StartCluster(t, local.Options{NodeCount: 1}))
+	require.NoError(t, load.purges.listReceipts(t.Context()))
+	expired, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	require.NoError(t, load.undoOverlappedRows(expired))
+	require.Equal(t, []string{"a/1=live"}, runner.readRows("scan", "--prefix", "a/"))
+}
+
+func TestImportLeavesNoRowOfAnOverlappingPurge(t *testing.T) {
+	t.Parallel()
+	for name, hasEarlyCutoff := range map[string]bool{"import-early-cutoff-survives": true, "import-two-runs-restore-purged": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+			runner := newCommandRunner(t, cluster)
+			written, err := strconv.ParseUint(runJSON[writeOutput](runner, "put", "a/1", "exported").CommitTimestamp, 10, 64)
+			require.NoError(t, err)
+			cutoff, exportTimestamp, importCount := runner.fixCutoff("a/"), written, 2
+			if hasEarlyCutoff {
+				exportTimestamp, err = strconv.ParseUint(runJSON[writeOutput](runner, "put", "b", "later").CommitTimestamp, 10, 64)
+				require.NoError(t, err)
+				importCount = 1
+			}
+			var loads []*importer
+			for range importCount {
+				load := newTestImporter(t, cluster, client.Timestamp(exportTimestamp))
+				load.addRow(client.Row{Key: []byte("a/1"), Value: []byte("exported"), Timestamp: client.Timestamp(written)})
+				load.sendChunk()
+				load.finishChunk()
+				loads = append(loads, load)
+			}
+			runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+			for _, load := range loads {
+				require.True(t, load.checkImportedRows(t.Context()))
+				require.NoError(t, load.failure)
+			}
+			assert.Empty(knownbug.ExpectFailure(t, name), runner.readRows("scan", "--prefix", "a/"))
+		})
+	}
+}

@@ -49,6 +49,8 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 
 // undoWrites journals the puts that restore a row, because they can overlap another purge in turn.
 func (load *importer) undoWrites(ctx context.Context, rows []client.Row) (failure error) {
+	ctx, cancel := load.newJournaledContext(ctx)
+	defer cancel()
 	results := make([]undoResult, len(rows))
 	waitForResults := startCalls(rows, func(index int, done func(error)) {
 		go func() { done(load.undoWrite(ctx, rows[index], &results[index])) }()
@@ -61,6 +63,7 @@ func (load *importer) undoWrites(ctx context.Context, rows []client.Row) (failur
 			load.replacedVersions[version] = true
 			continue
 		} else if err != nil {
+			load.hasUnknownWrites = load.hasUnknownWrites || errors.Is(err, client.ErrOutcomeUnknown)
 			failure = cmp.Or(failure, fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(row.Key), err))
 			continue
 		}

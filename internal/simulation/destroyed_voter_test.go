@@ -52,19 +52,21 @@ func TestClusterOfFourToleratesAFailureAfterADiskWasReplaced(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		scenario := startScenario(t, seed, makeSmallCluster(4))
-		scenario.putKey(1, 2)
-		scenario.replaceDiskEarly()
-		scenario.runFor(time.Minute)
+		for range 2 {
+			scenario.putKey(1, 2)
+			scenario.replaceDiskEarly()
+			scenario.runFor(time.Minute)
+		}
 		for _, shard := range scenario.listShards() {
 			voters, _ := listVoterSets(shard.descriptor)
 			require.GreaterOrEqual(t, len(voters), 4)
 			assert.Len(knownbug.ExpectFailure(t, "destroyed-voter-remains"), voters, 4)
 		}
-		scenario.machines[0].kill(forever)
+		scenario.machines[seed%4].kill(forever)
 		scenario.runFor(2 * time.Second)
 		scenario.putKey(2, 1)
 		require.Nil(t, scenario.tryScan())
-		require.NoError(t, scenario.failure)
+		require.NoError(t, scenario.finish().Err)
 	}
 }
 

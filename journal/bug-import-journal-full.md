@@ -1,0 +1,10 @@
+# A full temporary disk left a chunk out of the undo
+
+State: fixed
+
+- **Found by** a model tester of the [import's undo](bug-import-undo-stops-at-seal.md).
+- **Symptom.** The journal's write failed, and 4,096 purged rows of that chunk stayed.
+- **Cause.** The chunk was dropped with the error.
+- **Fix.** Its records stay in memory. The import ends after that chunk, as before.
+- **Test.** `TestImportUndoesRowsThatItsJournalCouldNotStore`.
+- **Cost.** None.
