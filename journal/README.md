@@ -133,13 +133,18 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 
 | Bug | State |
 |---|---|
+| [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | open |
+| [A corrupt child of a given-up split is never removed](bug-corrupt-child-remains.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
+| [A node cannot start if its manifest is larger than its free space](bug-full-disk-manifest-restart.md) | open |
 | [A voter that a given-up move had erased is not rebuilt](bug-given-up-move-erased-voter.md) | open |
+| [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | open |
 | [Import restores rows whose deletion left no receipt in the cluster](bug-import-restores-deleted-rows.md) | open |
+| [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
 | [A shard stays in the joint configuration of a finished move, and recover does not help](bug-joint-configuration-stall.md) | open |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
@@ -148,15 +153,21 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
+| [A shard without a quorum delays the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | open |
 | [Replicas of two recoveries that did not know each other can wait for the operator](bug-recovery-conflict-unresolved.md) | open |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
 | [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | open |
 | [A restart between the snapshots of a parent and its child makes the child Unproven](bug-restart-between-split-snapshots.md) | open |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | open |
+| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | open |
+| [Erasure waits while several links are cut and no voter reaches all replicas](bug-several-cut-links.md) | open |
+| [Replicas that share a corrupt table are not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | open |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [A replica cannot be moved or rebuilt from a leader whose disk is completely full](bug-snapshot-needs-disk-space.md) | open |
+| [A shard that splits while its leader's tables volume is stalled stays down](bug-split-on-stalled-tables.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
+| [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
 | [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | open |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
@@ -244,12 +255,15 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
+| [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |
 | [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
 | [Undoing an import's write deleted a live row](bug-import-overwrite-deletes-live.md) | fixed |
 | [A row that an import restored survived a second purge](bug-import-restore-survives-purge.md) | fixed |
 | [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
+| [An import offered to skip rows that a seal had refused](bug-import-skip-rows-hides-sealed.md) | fixed |
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
 | [A seal or a short history stopped an import's undo](bug-import-undo-stops-at-seal.md) | fixed |
+| [The undo's own writes could time out unnoticed](bug-import-undo-unknown-outcome.md) | fixed |
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
@@ -258,6 +272,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
 | [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
 | [On a small disk, puts are refused before the disk alert fires](bug-late-disk-alert.md) | fixed |
+| [After a recovery, a tenant's routes contain a key of another tenant](bug-lineage-reveals-keys.md) | fixed |
 | [A search of purges read far more receipts than its page holds](bug-list-purges-memory.md) | fixed |
 | [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
 | [Two wrong clocks moved the timestamps ahead for good](bug-minority-clocks.md) | fixed |
@@ -297,12 +312,14 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
+| [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
 | [An escaped path skipped the role check, and monitors could list nodes](bug-role-level-mismatch.md) | fixed |
 | [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
+| [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
