@@ -152,6 +152,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
+| [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [A shard without a quorum delays the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | open |
 | [Replicas of two recoveries that did not know each other can wait for the operator](bug-recovery-conflict-unresolved.md) | open |

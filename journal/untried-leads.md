@@ -38,6 +38,12 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
 | A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/inbound.go` |
 | `countOperations` ignores lists inside list elements, which only `Recover` has. | `server/operation_count.go` |
+| A node that has confirmed its catalog, and is cut off before it learns of a move, keeps an unverified replica until it reconnects. Two old disks could complete the former group. | `simulation/absent_files.go` |
+| A membership change may wait behind a stalled checkpoint. | `store/` |
+| A second damage of the manifest overwrites `MANIFEST.damaged`. | `lsm/kept_files.go` |
+| An import's `imported_count` is too high if its file repeats keys. | `cli/` |
+| A given-up child that is stopped while it awaits a snapshot may [remain](bug-corrupt-child-remains.md). | `store/given_up.go` |
+| An automatic split may keep a purged row's key as a shard's bound. | `store/` |
 
 ## Remainders without a test
 
@@ -61,6 +67,9 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The auditor and the random simulation send no fences. | `/audit/`, `simulation/` |
 | No test pauses the home leader of a purge with a seal between `Prepare` and `Decide`. | `simulation/atomic_seal_test.go` |
 | The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
+| `TestSnapshotsOfLargeValuesAreSentOnce` was not seen to fail without its fix after two of its workloads were reduced. | `store/large_values_test.go` |
+| The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
+| No recovery ran with wrong clocks. | `/audit/` |
 | Torn sectors on real devices, XFS, and a real snapshot of a virtual machine | `raftlog/` |
 | The systemd unit and the Kubernetes manifest, under systemd and Kubernetes | `/packaging/` |
 | The arguments that a bug is [unfixable](README.md#bugs) have had no second reader. | `/journal/` |
