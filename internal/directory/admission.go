@@ -80,6 +80,15 @@ func (directory *Directory) confirmCatalog(sequence uint64) {
 	})
 }
 
+// GetConfirmedDescriptor returns the catalog's descriptor of a shard, or nil until the catalog has every record from
+// before the process started. The simulation's checks use it.
+func (directory *Directory) GetConfirmedDescriptor(shardID identity.ShardID) *pb.ShardDescriptor {
+	if !directory.admission.hasCurrentCatalog {
+		return nil
+	}
+	return directory.catalog.getShard(shardID)
+}
+
 // checkNewReplica reports why the node must not create the replica added.
 func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 	node, admission := directory.options.NodeID, &directory.admission

@@ -70,7 +70,7 @@ func (machine *machine) loseManifest() {
 }
 
 // injectForgottenRemoval moves target's replica of the first data shard away while another voter is cut off. Target then
-// loses its manifest, and becomes the only node that the stale voter reaches. It must not accept that voter's snapshot.
+// loses its manifest, and becomes the only node that the stale voter reaches. checkRemovedReplica judges the result.
 func injectForgottenRemoval(target *machine, _ time.Duration) {
 	const shardID, pollInterval = identity.DirectoryShardID + 1, 20 * time.Millisecond
 	cluster, gateway := target.cluster, target.node
@@ -105,13 +105,26 @@ func injectForgottenRemoval(target *machine, _ time.Duration) {
 			cluster.world.SetBlocked(stale.id, target.id, false)
 			cluster.world.SetBlocked(target.id, stale.id, false)
 		case rebuiltDisk != nil && target.node != nil:
-			for _, running := range target.node.Store.AppendReplicas(nil) {
-				if running.GetShardID() == shardID && running.GetID() == removedID {
-					cluster.reportFailure("node %d has its removed replica %d of shard %d again", target.id, removedID, shardID)
-				}
-			}
+			target.checkRemovedReplica(shardID, removedID)
 		}
 		cluster.scheduleDamage(pollInterval, poll)
 	}
 	poll()
+}
+
+// checkRemovedReplica fails if the machine runs removedID again. The directory records a removal only after the shard has
+// committed it. A node whose confirmed catalog still lists removedID is in the state of a voter that lost its manifest before
+// its removal, so it may hold the replica, but only as an unverified one that has lost data.
+func (machine *machine) checkRemovedReplica(shardID identity.ShardID, removedID identity.ReplicaID) {
+	for _, running := range machine.node.Store.AppendReplicas(nil) {
+		if running.GetShardID() != shardID || running.GetID() != removedID {
+			continue
+		}
+		status := running.GetStatus()
+		isListed := machine.node.Directory.GetConfirmedDescriptor(shardID).FindReplica(machine.id).GetReplicaID() == removedID
+		if !isListed || !status.HasLostData || status.IsVerified || status.IsIntact || status.IsLeader {
+			machine.cluster.reportFailure("node %d has its removed replica %d of shard %d again", machine.id, removedID, shardID)
+		}
+		machine.cluster.counts["checked: replicas whose removal the directory lacked"]++
+	}
 }

@@ -270,6 +270,9 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 			}
 			store.stats.InstalledSnapshots++
 			store.startReplica(local, incarnation, childCampaignDelay)
+			if isNew && store.isRemoved(local.id, local.replicaID) { // ObserveDescriptor skips a shard while it is busy.
+				store.removeShard(local)
+			}
 			respond(&storepb.SnapshotReply{IsComplete: true})
 		})
 	}
