@@ -343,6 +343,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Unknown protobuf fields bypassed the write limits](bug-unknown-field-amplification.md) | fixed |
 | [An acknowledged purge is reported as not committed](bug-unpublished-receipt-denied.md) | fixed |
 | [Unread responses outside KeyValue had no budget](bug-unread-version-pages.md) | fixed |
+| [A node that lost its manifest held a removed replica before the directory recorded the removal](bug-unrecorded-replica-removal.md) | fixed |
 | [An export of release 0.1.0 could not be resumed](bug-upgrade-export-resume.md) | fixed |
 | [After the upgrade, a corrupt log stopped the node for good](bug-upgraded-log-corruption.md) | fixed |
 | [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |
