@@ -67,7 +67,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The auditor and the random simulation send no fences. | `/audit/`, `simulation/` |
 | No test pauses the home leader of a purge with a seal between `Prepare` and `Decide`. | `simulation/atomic_seal_test.go` |
 | The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
-| `TestSnapshotsOfLargeValuesAreSentOnce` was not seen to fail without its fix after two of its workloads were reduced. | `store/large_values_test.go` |
 | The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
 | No recovery ran with wrong clocks. | `/audit/` |
 | Torn sectors on real devices, XFS, and a real snapshot of a virtual machine | `raftlog/` |
