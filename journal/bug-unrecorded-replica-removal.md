@@ -21,12 +21,15 @@ was busy. The removed replica then ran for up to a second, until the next report
 
 The simulation's check was replaced; the fault and its timing are unchanged. It accepts the replica only while the node has confirmed its
 catalog, that catalog lists the replica, and the replica has lost data and is neither verified, intact nor leader. It still fails
-at seed 5 if the store ignores the catalog, and at seed 31 if the node does not wait for its read.
+at seed 5 if the store ignores the catalog. A model reviewer agreed that the old check was wrong, but found the first replacement too weak:
+it trusted the node's own belief that its catalog was current. The check therefore also refuses the replica if any node had the record
+before the manifest was lost, and fails at seed 38 if the node skips its read.
 
 Two ways to refuse that snapshot were considered and not built. Asking the other voters first repeats what the unverified replica does before it
 votes. Ending a move only after the directory has recorded it would leave shards in joint configurations during each outage of the directory.
 
 **Tests:** `TestRemovalRecordedDuringAnInstallationErasesTheReplica` failed on 10 of 10 seeds without the fix.
 `TestReplicaWithUnrecordedRemovalStaysUnverifiedUntilItIsErased` scripts the seed's state and holds it for 5 s; it needs no fix.
+Nor do `TestFormerVotersFormNoSecondGroup`, with two damaged disks, and `TestReplicaWithRecordedRemovalIsNeverRecreated`.
 
 **Cost:** One lookup in the catalog for each new replica (not measured).

@@ -64,6 +64,10 @@ func (machine *machine) checkLossRecord() {
 
 // loseManifest restarts the machine with a corrupt manifest, so that it forgets its replicas and their removals.
 func (machine *machine) loseManifest() {
+	machine.recordedDescriptors = nil
+	for _, peer := range machine.cluster.listRunning() {
+		machine.recordedDescriptors = append(machine.recordedDescriptors, peer.node.Directory.GetConfirmedDescriptor(identity.DirectoryShardID+1))
+	}
 	machine.kill(time.Millisecond)
 	machine.disk, machine.isCorrupt, machine.isRolledBack = machine.copyDisk(), true, true
 	replaceFile(machine.disk, dataDirectory+"/tables/MANIFEST", []byte("corrupt"))
@@ -114,7 +118,8 @@ func injectForgottenRemoval(target *machine, _ time.Duration) {
 
 // checkRemovedReplica fails if the machine runs removedID again. The directory records a removal only after the shard has
 // committed it. A node whose confirmed catalog still lists removedID is in the state of a voter that lost its manifest before
-// its removal, so it may hold the replica, but only as an unverified one that has lost data.
+// its removal, so it may hold the replica, but only as an unverified one that has lost data. If any node had the
+// record before the manifest was lost, the machine's own catalog is no excuse.
 func (machine *machine) checkRemovedReplica(shardID identity.ShardID, removedID identity.ReplicaID) {
 	for _, running := range machine.node.Store.AppendReplicas(nil) {
 		if running.GetShardID() != shardID || running.GetID() != removedID {
@@ -122,7 +127,10 @@ func (machine *machine) checkRemovedReplica(shardID identity.ShardID, removedID 
 		}
 		status := running.GetStatus()
 		isListed := machine.node.Directory.GetConfirmedDescriptor(shardID).FindReplica(machine.id).GetReplicaID() == removedID
-		if !isListed || !status.HasLostData || status.IsVerified || status.IsIntact || status.IsLeader {
+		wasRecorded := slices.ContainsFunc(machine.recordedDescriptors, func(recorded *pb.ShardDescriptor) bool {
+			return removedID.GetSequence() < recorded.GetNextReplicaSequence() && recorded.FindReplica(machine.id).GetReplicaID() != removedID
+		})
+		if wasRecorded || !isListed || !status.HasLostData || status.IsVerified || status.IsIntact || status.IsLeader {
 			machine.cluster.reportFailure("node %d has its removed replica %d of shard %d again", machine.id, removedID, shardID)
 		}
 		machine.cluster.counts["checked: replicas whose removal the directory lacked"]++

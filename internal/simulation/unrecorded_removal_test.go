@@ -14,12 +14,30 @@ import (
 // stepUntil runs the scenario in steps that are shorter than a message's latency.
 func (scenario *scenario) stepUntil(condition func() bool, description string) {
 	for deadline := scenario.getTime() + time.Minute; !condition(); scenario.runFor(100 * time.Microsecond) {
+		require.NoError(scenario.t, scenario.failure) // Virtual time stops at a failure.
 		require.Less(scenario.t, scenario.getTime(), deadline, "timeout: %s", description)
+	}
+}
+
+func (scenario *scenario) setLinksBlocked(first, second []*machine, isBlocked bool) {
+	for _, from := range first {
+		for _, to := range second {
+			scenario.world.SetBlocked(from.id, to.id, isBlocked && from != to)
+			scenario.world.SetBlocked(to.id, from.id, isBlocked && from != to)
+		}
 	}
 }
 
 func addDirectoryAndSpareMachines(parameters *parameters) {
 	parameters.machineCount = 2*founderCount + 1
+}
+
+// startMoveToSpare moves target's replica of the first shard to the spare machine, and returns once the learner exists.
+func (scenario *scenario) startMoveToSpare(target *machine) {
+	gateway, spare := scenario.machines[founderCount].node, scenario.machines[2*founderCount]
+	request := &pb.MoveReplicaRequest{ShardId: uint64(firstShard), FromNodeId: uint32(target.id), ToNodeId: uint32(spare.id)}
+	gateway.Loop.Post(func() { gateway.Directory.MoveReplica(request, func(*pb.Error) {}) })
+	scenario.stepUntil(func() bool { return spare.node.Store.GetRoute(firstShard) != nil }, "the learner receives its snapshot")
 }
 
 // forgetUnrecordedRemoval completes a move while the shard cannot reach the directory. The former voter, target, then loses
@@ -28,33 +46,22 @@ func (scenario *scenario) forgetUnrecordedRemoval() (target *machine, removedID 
 	machines := scenario.machines
 	directoryVoters, spare := machines[founderCount:2*founderCount], machines[2*founderCount]
 	scenario.moveAllReplicas(identity.DirectoryShardID)
-	setBlocked := func(first, second []*machine, isBlocked bool) {
-		for _, from := range first {
-			for _, to := range second {
-				scenario.world.SetBlocked(from.id, to.id, isBlocked && from != to)
-				scenario.world.SetBlocked(to.id, from.id, isBlocked && from != to)
-			}
-		}
-	}
 	target = machines[1]
 	stale, members := machines[:1], append(slices.Clone(machines[2:founderCount]), spare)
 	removedID = target.node.Store.GetRoute(firstShard).Shard.FindReplica(target.id).GetReplicaID()
-	setBlocked(stale, machines, true)
+	scenario.setLinksBlocked(stale, machines, true)
 	scenario.runFor(3 * time.Second)
 
-	gateway := directoryVoters[0].node
-	request := &pb.MoveReplicaRequest{ShardId: uint64(firstShard), FromNodeId: uint32(target.id), ToNodeId: uint32(spare.id)}
-	gateway.Loop.Post(func() { gateway.Directory.MoveReplica(request, func(*pb.Error) {}) })
-	scenario.stepUntil(func() bool { return spare.node.Store.GetRoute(firstShard) != nil }, "the learner receives its snapshot")
-	setBlocked(append(members, target), directoryVoters, true)
+	scenario.startMoveToSpare(target)
+	scenario.setLinksBlocked(append(members, target), directoryVoters, true)
 	scenario.stepUntil(func() bool { return target.node.Store.GetRoute(firstShard) == nil }, "the move removes the replica")
 	scenario.runFor(time.Second)
 
 	target.loseManifest()
-	setBlocked([]*machine{target}, members, true)
-	setBlocked([]*machine{target}, slices.Concat(stale, directoryVoters), false)
+	scenario.setLinksBlocked([]*machine{target}, members, true)
+	scenario.setLinksBlocked([]*machine{target}, slices.Concat(stale, directoryVoters), false)
 	scenario.stepUntil(func() bool { return target.node != nil }, "the node restarts")
-	return target, removedID, func() { setBlocked(members, directoryVoters, false) }
+	return target, removedID, func() { scenario.setLinksBlocked(members, directoryVoters, false) }
 }
 
 func TestReplicaWithUnrecordedRemovalStaysUnverifiedUntilItIsErased(t *testing.T) {
@@ -91,5 +98,82 @@ func TestRemovalRecordedDuringAnInstallationErasesTheReplica(t *testing.T) {
 			return store.GetStats().RemovedReplicas > 0
 		}, "the installed replica is erased")
 		reconnect()
+	})
+}
+
+// Two voters miss the move, the removed voter loses its manifest, and a fourth voter restarts on an old disk: two damaged disks.
+func TestFormerVotersFormNoSecondGroup(t *testing.T) {
+	runScenario(t, addDirectoryAndSpareMachines, func(scenario *scenario) {
+		machines := scenario.machines
+		directoryVoters, spare := machines[founderCount:2*founderCount], machines[2*founderCount]
+		scenario.moveAllReplicas(identity.DirectoryShardID)
+		scenario.putKey(1, 3)
+		voters := scenario.listVoters()
+		stale, target, restored := voters[:2], voters[2], voters[3] // stale includes the leader.
+		members := []*machine{restored, voters[4], spare}
+		removedID := target.node.Store.GetRoute(firstShard).Shard.FindReplica(target.id).GetReplicaID()
+		oldDisk := restored.copyDisk()
+		scenario.setLinksBlocked(stale, machines, true)
+		scenario.runFor(5 * time.Second)
+		scenario.startMoveToSpare(target)
+		scenario.setLinksBlocked(append(members, target), directoryVoters, true)
+		scenario.stepUntil(func() bool { return target.node.Store.GetRoute(firstShard) == nil }, "the move removes the replica")
+		scenario.runFor(time.Second)
+
+		target.loseManifest()
+		restored.powerOff(time.Millisecond)
+		restored.disk, restored.isRolledBack = oldDisk, true
+		former := slices.Concat(stale, []*machine{target, restored})
+		scenario.setLinksBlocked(former, machines, true)
+		scenario.setLinksBlocked(former, slices.Concat(former, directoryVoters), false)
+		scenario.stepUntil(func() bool {
+			return target.node != nil && restored.node != nil && target.node.Store.GetRoute(firstShard) != nil
+		}, "the replica is recreated")
+		for step := range 1500 {
+			if step == 750 { // No voter is Current afterwards, so only a recovery election remains.
+				stale[0].powerOff(time.Millisecond)
+				stale[1].powerOff(time.Millisecond)
+			}
+			scenario.runFor(20 * time.Millisecond)
+			target.checkRemovedReplica(firstShard, removedID)
+			require.NoError(scenario.t, scenario.failure)
+			require.NotNil(scenario.t, target.node.Store.GetRoute(firstShard))
+			for _, voter := range former {
+				if voter.node == nil {
+					continue
+				}
+				for _, running := range voter.node.Store.AppendReplicas(nil) {
+					require.False(scenario.t, running.GetShardID() == firstShard && running.GetStatus().IsLeader, "node %d leads", voter.id)
+				}
+			}
+		}
+	})
+}
+
+// The directory records the removal 3 s before the node restarts, so the replica must never exist again.
+func TestReplicaWithRecordedRemovalIsNeverRecreated(t *testing.T) {
+	runScenario(t, addDirectoryAndSpareMachines, func(scenario *scenario) {
+		machines := scenario.machines
+		directoryVoters := machines[founderCount : 2*founderCount]
+		scenario.moveAllReplicas(identity.DirectoryShardID)
+		target, stale := machines[1], machines[:1]
+		removedID := target.node.Store.GetRoute(firstShard).Shard.FindReplica(target.id).GetReplicaID()
+		scenario.setLinksBlocked(stale, machines, true)
+		scenario.runFor(3 * time.Second)
+		scenario.startMoveToSpare(target)
+		scenario.setLinksBlocked([]*machine{target}, directoryVoters, true)
+		scenario.stepUntil(func() bool { return target.node.Store.GetRoute(firstShard) == nil }, "the move removes the replica")
+		scenario.setLinksBlocked([]*machine{target}, machines, true)
+		scenario.runFor(3 * time.Second)
+		require.Nil(scenario.t, directoryVoters[0].node.Directory.GetConfirmedDescriptor(firstShard).FindReplica(target.id))
+		target.loseManifest()
+		scenario.setLinksBlocked([]*machine{target}, stale, false)
+		for range 250 {
+			if scenario.runFor(20 * time.Millisecond); target.node != nil {
+				target.checkRemovedReplica(firstShard, removedID)
+				require.NoError(scenario.t, scenario.failure)
+				require.Nil(scenario.t, target.node.Store.GetRoute(firstShard), "node %d has its removed replica again", target.id)
+			}
+		}
 	})
 }

@@ -270,8 +270,8 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 			}
 			store.stats.InstalledSnapshots++
 			store.startReplica(local, incarnation, childCampaignDelay)
-			if isNew && store.isRemoved(local.id, local.replicaID) { // ObserveDescriptor skips a shard while it is busy.
-				store.removeShard(local)
+			if isNew && store.getRecordedDescriptor != nil {
+				store.ObserveDescriptor(store.getRecordedDescriptor(local.id)) // It skipped the shard while that was busy.
 			}
 			respond(&storepb.SnapshotReply{IsComplete: true})
 		})
