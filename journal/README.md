@@ -254,6 +254,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An export of an idle span was misdated](bug-idle-export-timestamp.md) | fixed |
 | [The recipe for a consistent export could read the past](bug-idle-read-timestamp.md) | fixed |
 | [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
+| [An import's error for a bad line omitted the rows that a seal had refused](bug-import-bad-line-hides-seal.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |

@@ -171,6 +171,9 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return load.failure
 	case load.failure != nil:
 		return fmt.Errorf("%w; to continue, run the command again with --skip-rows %d", load.failure, doneCount)
+	case inputError != nil && load.counts.sealedCount > 0:
+		return newInputError("%s: %w (the first %s are done; in all, %d are imported, and seals have refused %s, the first with the key %.80s)", path, inputError,
+			formatCount(doneCount, "row"), load.counts.ImportedCount, formatCount(load.counts.sealedCount, "row"), app.formatData(load.sealedKey))
 	case inputError != nil && doneCount == 0:
 		return newInputError("%s: %w", path, inputError)
 	case inputError != nil:

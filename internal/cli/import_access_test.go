@@ -26,7 +26,10 @@ func TestImportContinuesAfterASealedSpan(t *testing.T) {
 
 	// A later run must not skip the refused rows.
 	lines := makeImportLines("d/", maxChunkRowCount) + makeImportLines("a/", 2) + makeImportLines("e/", maxChunkRowCount) + "bad line"
-	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr, "(4,096 rows before that are done")
+	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr,
+		"(the first 4,096 rows are done; in all, 8192 are imported, and seals have refused 1 row, the first with the key a/00001)")
+	lines = makeImportLines("a/", 2) + makeImportLines("f/", 3) + "bad line"
+	require.Contains(t, runner.requireExit(exitInvalidInput, "import", writeTestFile(t, lines)).stderr, "3 are imported, and seals have refused")
 }
 
 func TestTenantImportsAFileWithoutAHeader(t *testing.T) {
