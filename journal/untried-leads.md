@@ -43,6 +43,11 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A second damage of the manifest overwrites `MANIFEST.damaged`. | `lsm/kept_files.go` |
 | An import's `imported_count` is too high if its file repeats keys. | `cli/` |
 | A given-up child that is stopped while it awaits a snapshot may [remain](bug-corrupt-child-remains.md). | `store/given_up.go` |
+| `checkSnapshot` and `startChildren` trust a removal without comparing lineages, so a catalog from a given-up history might refuse or erase a valid replica. | `store/lifecycle.go` |
+| A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_receiver.go` |
+| After a recovery, a client that loses `monitor` may keep its routes with a lineage for good. | `security/routes.go` |
+| A copy of a sole node's directory that starts on the same machine advances their witness, so the original may refuse to start. | `raftlog/` |
+| The error of a sole node on a restored backup names `accept-data-loss`, but not the `recover` that must follow. | `store/` |
 | An automatic split may keep a purged row's key as a shard's bound. | `store/` |
 
 ## Remainders without a test
@@ -69,6 +74,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
 | The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
 | No recovery ran with wrong clocks. | `/audit/` |
+| A sole node's upgrade from 0.1.0, and Python and Node.js tenants after a recovery | `cli/`, `/clients/` |
 | Torn sectors on real devices, XFS, and a real snapshot of a virtual machine | `raftlog/` |
 | The systemd unit and the Kubernetes manifest, under systemd and Kubernetes | `/packaging/` |
 | The arguments that a bug is [unfixable](README.md#bugs) have had no second reader. | `/journal/` |
