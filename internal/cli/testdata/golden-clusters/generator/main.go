@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -67,8 +68,18 @@ func requireValue[T any](value T, err error) T {
 	return value
 }
 
+// reservePorts takes the lock of reserveGoldenCluster, whose tests use the same ports.
+func reservePorts() net.Listener {
+	for deadline := time.Now().Add(10 * time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if lock, err := net.Listen("unix", "@tidemark-golden-cluster"); err == nil || time.Now().After(deadline) {
+			return requireValue(lock, err)
+		}
+	}
+}
+
 func main() {
 	binary, directory, archivePath := os.Args[1], os.Args[2], os.Args[3]
+	defer reservePorts().Close()
 	ctx := context.Background()
 	generator := &generator{binary: binary, expected: expectations{BasePort: basePort + 1, Counters: map[string]int{}}}
 	options := local.Options{
