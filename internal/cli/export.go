@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,6 +25,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
+	"github.com/wilvane/tidemark/internal/env/osfs"
 	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
@@ -147,6 +149,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if export.remaining, err = flags.spans.getSpan(app); err != nil {
 		return err
 	}
+	startTimestamp := client.NewTimestamp(time.Now())
 	// An export removes nothing, so its timestamp may be fixed late.
 	app.cutoffTimeout = min(app.timeout, pb.MaxCutoffTimeout)
 	// A closed pipe then fails the write, and the hold is released.
@@ -178,7 +181,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	}
 	isNew := export.header == nil
 	if isNew {
-		if err := export.makeHeader(ctx, client.Timestamp(flags.timestamp)); err != nil {
+		if err := export.makeHeader(ctx, client.Timestamp(flags.timestamp), min(startTimestamp, client.Timestamp(routes.ClockTimestamp))); err != nil {
 			return err
 		}
 	}
@@ -211,7 +214,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 		err = export.writeLines(ctx, isNew)
 	}
 	if err == nil && file != nil {
-		err = file.Sync()
+		err = cmp.Or(file.Sync(), osfs.New().SyncDirectory(filepath.Dir(path)))
 	}
 	isResumable := err != nil && file != nil && !errors.Is(err, client.ErrBelowGCThreshold)
 	if releaseHold(isResumable); isResumable {
@@ -249,17 +252,23 @@ func (export *exporter) checkCluster(ctx context.Context) error {
 	return newInputError("the file names no cluster, and cluster %d lacks its hold %s; start a new export", export.clusterID, header.HoldID)
 }
 
-// makeHeader fixes the export's timestamp. A first read checks it and the permission.
-func (export *exporter) makeHeader(ctx context.Context, timestamp client.Timestamp) (err error) {
+// makeHeader fixes the export's timestamp, unless timestamp is set. A first read checks it and the permission.
+func (export *exporter) makeHeader(ctx context.Context, timestamp, startTimestamp client.Timestamp) (err error) {
 	span := export.remaining
-	if timestamp == 0 { // A latest read of an idle span has an old timestamp, which would misdate the file.
-		if timestamp, err = export.cluster.GetTimestamp(ctx, toClientSpan(span)); errors.Is(err, client.ErrCutoffTimeout) {
+	var cutoff client.Timestamp
+	if timestamp == 0 {
+		if cutoff, err = export.cluster.GetTimestamp(ctx, toClientSpan(span)); errors.Is(err, client.ErrCutoffTimeout) {
 			return newExitError(exitUnavailable, "a shard of the span had no quorum within --timeout %s", export.app.cutoffTimeout)
 		} else if err != nil {
 			return err
 		}
+		// The cutoff covers every acknowledged write, but a silent leader makes it old, which would misdate the file.
+		timestamp = max(cutoff, startTimestamp)
 	}
 	page, err := export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: timestamp, Limit: 1})
+	if cutoff != 0 && errors.Is(err, client.ErrInvalidArgument) { // The clocks behind startTimestamp are ahead of the cluster's.
+		page, err = export.cluster.ScanPage(ctx, toClientSpan(span), client.ScanOptions{Timestamp: cutoff, Limit: 1})
+	}
 	export.header = &exportHeader{
 		Version: exportFormatVersion, ReadTimestamp: uint64(page.ReadTimestamp), HoldID: "export-" + strings.ToLower(rand.Text()[:8]),
 		ClusterID: export.clusterID, StartHex: hex.EncodeToString(span.Start), EndHex: hex.EncodeToString(span.End),
