@@ -76,6 +76,8 @@ type importer struct {
 	// replacedVersions holds the import's versions in a purge's window that a later write has replaced.
 	// restoredVersions holds those that have restored an overwritten row.
 	replacedVersions, restoredVersions map[versionKey]bool
+	// countedVersions holds the replaced versions that are counted as purged.
+	countedVersions map[versionKey]bool
 	// restoreError describes the first overwritten row that could not be restored.
 	restoreError error
 	// hasUnknownWrites is set if a write that the journal lacks may have been applied.
@@ -121,7 +123,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return err
 	}
 	load := &importer{app: app, ctx: ctx, flags: flags, chunkKeys: map[string]bool{}, printTime: time.Now()}
-	load.replacedVersions, load.restoredVersions = map[versionKey]bool{}, map[versionKey]bool{}
+	load.replacedVersions, load.restoredVersions, load.countedVersions = map[versionKey]bool{}, map[versionKey]bool{}, map[versionKey]bool{}
 	load.purges = purgeFilter{app: app, exportTimestamp: hlc.Timestamp(flags.exportTimestamp), knownPurgeIDs: map[string]bool{}}
 	if !flags.restoresPurged {
 		if load.journal, err = app.createImportJournal(); err != nil {

@@ -40,7 +40,7 @@ func (load *importer) addRow(row client.Row) {
 }
 
 // startCalls starts one call for each row, and returns a function that waits for their results.
-func startCalls(rows []client.Row, start func(index int, done func(error))) (waitForResults func() []error) {
+func startCalls[Row any](rows []Row, start func(index int, done func(error))) (waitForResults func() []error) {
 	results := make([]error, len(rows))
 	var group sync.WaitGroup
 	group.Add(len(rows))
@@ -93,7 +93,8 @@ func (load *importer) sendChunk() {
 	})
 	load.waitForChunk = func() (_ importCounts, failure error) {
 		defer cancel()
-		var written, sealed []client.Row
+		var written []journalRow
+		var sealed []client.Row
 		for index, result := range waitForResults() {
 			if errors.Is(result, client.ErrOutcomeUnknown) && !load.flags.restoresPurged {
 				load.hasUnknownWrites = true
@@ -102,7 +103,7 @@ func (load *importer) sendChunk() {
 				sealed = append(sealed, rows[index])
 				continue
 			} else if result == nil {
-				written = append(written, client.Row{Key: rows[index].Key, Timestamp: commitTimestamps[index]})
+				written = append(written, journalRow{rows[index].Key, commitTimestamps[index], load.purges.getComparableTimestamp(rows[index])})
 			}
 			failure = cmp.Or(failure, load.countResult(rows[index], result, &counts))
 		}

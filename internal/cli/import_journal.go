@@ -6,13 +6,20 @@ import (
 	"os"
 	"slices"
 
-	"github.com/wilvane/tidemark/client"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
-// importJournal records the key and commit timestamp of each imported row, in an unlinked temporary file.
+// journalRow is a version that the import has written.
+type journalRow struct {
+	Key       []byte
+	Timestamp hlc.Timestamp
+	// sourceTimestamp is that of the exported or restored version on this cluster's timeline, or zero if that is unknown.
+	sourceTimestamp hlc.Timestamp
+}
+
+// importJournal records each imported row, in an unlinked temporary file.
 type importJournal struct {
 	file   *os.File
 	size   int64
@@ -25,12 +32,13 @@ type journalChunk struct {
 	length                     int
 	span                       keyspan.Span
 	minTimestamp, maxTimestamp hlc.Timestamp
+	minSourceTimestamp         hlc.Timestamp
 	// unwritten holds the records if the file has refused them.
 	unwritten []byte
 }
 
-// journalHeaderBytes precede each key: its timestamp, and its length.
-const journalHeaderBytes = 8 + 4
+// journalHeaderBytes precede each key: its two timestamps, and its length.
+const journalHeaderBytes = 8 + 8 + 4
 
 func (app *app) createImportJournal() (*importJournal, error) {
 	file, err := os.CreateTemp("", "tidemark-import-")
@@ -41,15 +49,17 @@ func (app *app) createImportJournal() (*importJournal, error) {
 	return &importJournal{file: file}, os.Remove(file.Name())
 }
 
-func (journal *importJournal) appendRows(rows []client.Row) error {
+func (journal *importJournal) appendRows(rows []journalRow) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	chunk := journalChunk{offset: journal.size, minTimestamp: hlc.MaxTimestamp}
+	chunk := journalChunk{offset: journal.size, minTimestamp: hlc.MaxTimestamp, minSourceTimestamp: hlc.MaxTimestamp}
 	firstKey, lastKey := string(rows[0].Key), string(rows[0].Key)
 	var records []byte
 	for _, row := range rows {
 		records = binary.LittleEndian.AppendUint64(records, uint64(row.Timestamp))
+		records = binary.LittleEndian.AppendUint64(records, uint64(row.sourceTimestamp))
+		chunk.minSourceTimestamp = min(chunk.minSourceTimestamp, row.sourceTimestamp)
 		records = append(binary.LittleEndian.AppendUint32(records, uint32(len(row.Key))), row.Key...)
 		firstKey, lastKey = min(firstKey, string(row.Key)), max(lastKey, string(row.Key))
 		chunk.minTimestamp, chunk.maxTimestamp = min(chunk.minTimestamp, row.Timestamp), max(chunk.maxTimestamp, row.Timestamp)
@@ -64,10 +74,12 @@ func (journal *importJournal) appendRows(rows []client.Row) error {
 	return nil
 }
 
-// findOverlappedRows returns the rows of chunk that were written between the cutoff and the commit of one of purges.
-func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []client.Row, err error) {
+// findOverlappedRows returns the rows of chunk that were written between the cutoff and the commit of one of purges,
+// and whose source that cutoff may cover.
+func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []journalRow, err error) {
 	purges = slices.DeleteFunc(slices.Clone(purges), func(purge tombstone.Tombstone) bool {
-		return chunk.maxTimestamp <= purge.Cutoff || chunk.minTimestamp > purge.Commit || !purge.Span.Overlaps(chunk.span)
+		return chunk.maxTimestamp <= purge.Cutoff || chunk.minTimestamp > purge.Commit || chunk.minSourceTimestamp > purge.Cutoff ||
+			!purge.Span.Overlaps(chunk.span)
 	})
 	if len(purges) == 0 {
 		return nil, nil
@@ -80,10 +92,14 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 		}
 	}
 	for len(records) > 0 {
-		end := journalHeaderBytes + binary.LittleEndian.Uint32(records[8:])
-		row := client.Row{Key: records[journalHeaderBytes:end], Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records))}
+		end := journalHeaderBytes + binary.LittleEndian.Uint32(records[16:])
+		row := journalRow{
+			Key: records[journalHeaderBytes:end], Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records)),
+			sourceTimestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records[8:])),
+		}
 		if records = records[end:]; slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
-			return purge.Cutoff < row.Timestamp && row.Timestamp <= purge.Commit && purge.Span.ContainsKey(row.Key)
+			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && row.Timestamp <= purge.Commit &&
+				purge.Span.ContainsKey(row.Key)
 		}) {
 			rows = append(rows, row)
 		}

@@ -171,7 +171,7 @@ func newTestImporter(t *testing.T, cluster *local.Cluster, exportTimestamp clien
 	load := &importer{
 		app: command, ctx: t.Context(), flags: &importFlags{overwritesRows: true}, chunkKeys: map[string]bool{},
 		purges:           purgeFilter{app: command, span: &keyspan.Span{}, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}},
-		replacedVersions: map[versionKey]bool{}, restoredVersions: map[versionKey]bool{},
+		replacedVersions: map[versionKey]bool{}, restoredVersions: map[versionKey]bool{}, countedVersions: map[versionKey]bool{},
 	}
 	var dialError, journalError error
 	load.cluster, dialError = command.dialClient(t.Context())
@@ -292,7 +292,72 @@ func TestImportLeavesNoRowOfAnOverlappingPurge(t *testing.T) {
 				require.True(t, load.checkImportedRows(t.Context()))
 				require.NoError(t, load.failure)
 			}
-			assert.Empty(knownbug.ExpectFailure(t, name), runner.readRows("scan", "--prefix", "a/"))
+			if hasEarlyCutoff {
+				require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
+			} else {
+				assert.Empty(knownbug.ExpectFailure(t, name), runner.readRows("scan", "--prefix", "a/"))
+			}
 		})
 	}
+}
+
+// importRows writes rows, and waits for their results.
+func (load *importer) importRows(t *testing.T, rows ...client.Row) {
+	for _, row := range rows {
+		load.addRow(row)
+	}
+	load.sendChunk()
+	load.finishChunk()
+	require.NoError(t, load.failure)
+}
+
+// putRow returns the row that it has written.
+func (runner commandRunner) putRow(key, value string) client.Row {
+	timestamp, err := strconv.ParseUint(runJSON[writeOutput](runner, "put", key, value).CommitTimestamp, 10, 64)
+	require.NoError(runner.t, err)
+	return client.Row{Key: []byte(key), Value: []byte(value), Timestamp: client.Timestamp(timestamp)}
+}
+
+func TestUndoKeepsRowsWhoseExportedTimestampIsAboveTheCutoff(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	tied, later := runner.putRow("a/1", "tied"), runner.putRow("a/2", "later")
+	load := newTestImporter(t, cluster, later.Timestamp)
+	load.importRows(t, tied, later)
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", fmt.Sprint(uint64(tied.Timestamp)), "--yes")
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.NoError(t, load.failure)
+	require.Equal(t, []string{"a/2=later"}, runner.readRows("scan", "--prefix", "a/"))
+	require.Equal(t, importCounts{ImportedCount: 1, PurgedCount: 1}, load.counts)
+}
+
+func TestUndatedImportStopsAtAPurgeWhoseCutoffPrecedesIt(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	cutoff, load := runner.fixCutoff("a/"), newTestImporter(t, cluster, 0)
+	load.purges.startTimestamp = runner.putRow("b", "later").Timestamp
+	load.importRows(t, client.Row{Key: []byte("a/1")})
+	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+	require.True(t, load.checkImportedRows(t.Context()))
+	require.ErrorContains(t, load.failure, "whether it is older than the purge")
+	require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
+}
+
+func TestUndoCountsEachRowOfARepeatedKeyOnce(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	deleted, restored := runner.putRow("a/1", "exported"), runner.putRow("a/2", "exported")
+	firstCutoff := runner.fixCutoff("a/")
+	runner.putRow("a/2", "live")
+	secondCutoff, load := runner.fixCutoff("a/"), newTestImporter(t, cluster, restored.Timestamp)
+	load.importRows(t, deleted, restored, deleted, restored, deleted)
+	for _, cutoff := range []string{firstCutoff, secondCutoff} {
+		runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
+		require.True(t, load.checkImportedRows(t.Context()))
+		require.Equal(t, importCounts{PurgedCount: 5}, load.counts)
+	}
+	require.Empty(t, runner.readRows("scan", "--prefix", "a/"))
 }

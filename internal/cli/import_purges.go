@@ -47,7 +47,7 @@ type purgeFilter struct {
 	// startTimestamp is the cluster's time when the import began.
 	startTimestamp hlc.Timestamp
 	receipts       listedReceipts
-	// concurrentPurges cover the whole file, and may have committed after some of their rows were imported.
+	// concurrentPurges may have committed after some of their rows were imported.
 	// knownPurgeIDs holds the IDs of all such purges, including those that the importer has removed from the list.
 	concurrentPurges []tombstone.Tombstone
 	knownPurgeIDs    map[string]bool
@@ -152,8 +152,7 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 					Span: span.GetKeySpan(), Cutoff: hlc.Timestamp(purge.Cutoff), Commit: hlc.Timestamp(purge.CommitTimestamp),
 				})
 			}
-			// An earlier cutoff, as of retention, counts from the import for the rows that are already written.
-			if hlc.Timestamp(purge.Cutoff) >= cmp.Or(filter.exportTimestamp, filter.startTimestamp) && !filter.knownPurgeIDs[purge.Id] {
+			if !filter.knownPurgeIDs[purge.Id] {
 				filter.knownPurgeIDs[purge.Id] = true
 				filter.concurrentPurges = append(filter.concurrentPurges, tombstones[firstIndex:]...)
 			}

@@ -18,8 +18,10 @@ type versionKey struct {
 
 // undoResult is what undoWrite has left in place of an imported version.
 type undoResult struct {
-	// restoredTimestamp is that of the put that has restored the overwritten value, or zero.
-	restoredTimestamp client.Timestamp
+	// restored is the put that has restored the overwritten value. Its timestamp is zero if there is none.
+	restored journalRow
+	// skippedVersions are the import's own versions below the undone one, which are undone with it.
+	skippedVersions []versionKey
 	// restoreError is why an overwritten row that may be live could not be restored.
 	restoreError error
 }
@@ -48,14 +50,14 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 }
 
 // undoWrites journals the puts that restore a row, because they can overlap another purge in turn.
-func (load *importer) undoWrites(ctx context.Context, rows []client.Row) (failure error) {
+func (load *importer) undoWrites(ctx context.Context, rows []journalRow) (failure error) {
 	ctx, cancel := load.newJournaledContext(ctx)
 	defer cancel()
 	results := make([]undoResult, len(rows))
 	waitForResults := startCalls(rows, func(index int, done func(error)) {
 		go func() { done(load.undoWrite(ctx, rows[index], &results[index])) }()
 	})
-	var restored []client.Row
+	var restored []journalRow
 	for index, err := range waitForResults() {
 		row, result := rows[index], results[index]
 		version := versionKey{string(row.Key), row.Timestamp}
@@ -67,33 +69,42 @@ func (load *importer) undoWrites(ctx context.Context, rows []client.Row) (failur
 			failure = cmp.Or(failure, fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(row.Key), err))
 			continue
 		}
-		// The counts omit a failed chunk, and a restored row.
-		if load.failure == nil && !load.restoredVersions[version] {
-			load.counts.ImportedCount--
-			load.counts.PurgedCount++
+		if result.restored.Timestamp != 0 {
+			restored = append(restored, result.restored)
+			load.replacedVersions[version], load.restoredVersions[versionKey{version.key, result.restored.Timestamp}] = true, true
 		}
-		if result.restoredTimestamp != 0 {
-			restored = append(restored, client.Row{Key: row.Key, Timestamp: result.restoredTimestamp})
-			load.replacedVersions[version], load.restoredVersions[versionKey{version.key, result.restoredTimestamp}] = true, true
+		for _, undone := range append(result.skippedVersions, version) {
+			load.countUndoneVersion(undone)
 		}
 		if result.restoreError != nil && load.restoreError == nil {
 			load.restoreError = fmt.Errorf("a purge ran during the import, whose rows are removed again, but values that --overwrite had replaced "+
 				"may be lost, first that of %.80s: %w", load.app.formatData(row.Key), result.restoreError)
 		}
-		if load.purges.exportTimestamp == 0 && !load.flags.skipsPurged && load.undoneKey == nil {
+		if !load.flags.skipsPurged && load.undoneKey == nil && row.sourceTimestamp == 0 &&
+			load.purges.classifyRow(client.Row{Key: row.Key}) == possiblyPurged {
 			load.undoneKey = row.Key
 		}
 	}
 	return cmp.Or(failure, load.journal.appendRows(restored))
 }
 
+// countUndoneVersion counts an imported row as purged, once. The counts omit a failed chunk, and a restored row.
+func (load *importer) countUndoneVersion(version versionKey) {
+	if load.failure == nil && !load.restoredVersions[version] && !load.countedVersions[version] {
+		load.counts.ImportedCount--
+		load.counts.PurgedCount++
+	}
+	if load.replacedVersions[version] {
+		load.countedVersions[version] = true
+	}
+}
+
 // undoWrite replaces the version row by the live one that it overwrote, and otherwise deletes it.
 // It fails with ErrPreconditionFailed if row is not the key's latest version.
-func (load *importer) undoWrite(ctx context.Context, row client.Row, result *undoResult) error {
+func (load *importer) undoWrite(ctx context.Context, row journalRow, result *undoResult) error {
 	if load.flags.overwritesRows {
-		var err error
-		switch result.restoredTimestamp, err = load.restoreRow(ctx, row); {
-		case result.restoredTimestamp != 0:
+		switch err := load.restoreRow(ctx, row, result); {
+		case result.restored.Timestamp != 0:
 			return nil
 		case errors.Is(err, client.ErrSealed), errors.Is(err, client.ErrBelowGCThreshold), errors.Is(err, client.ErrPermissionDenied):
 			result.restoreError = err
@@ -108,26 +119,31 @@ func (load *importer) undoWrite(ctx context.Context, row client.Row, result *und
 	return err
 }
 
-// restoreRow writes the version that row overwrote again, and returns the new timestamp. That is zero if
-// there was none, or a purge covers it.
-func (load *importer) restoreRow(ctx context.Context, row client.Row) (client.Timestamp, error) {
-	previous := row
-	for isOwn := true; isOwn; isOwn = load.replacedVersions[versionKey{string(row.Key), previous.Timestamp}] {
-		result, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: previous.Timestamp - 1})
-		if err != nil || !result.Found {
-			return 0, err
+// restoreRow writes the version that row overwrote again, unless there was none or a purge covers it.
+func (load *importer) restoreRow(ctx context.Context, row journalRow, result *undoResult) error {
+	previous := client.Row{Timestamp: row.Timestamp}
+	for {
+		read, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: previous.Timestamp - 1})
+		if err != nil || !read.Found {
+			return err
 		}
-		previous = result.Row
+		previous = read.Row
+		version := versionKey{string(row.Key), previous.Timestamp}
+		if !load.replacedVersions[version] {
+			break
+		}
+		result.skippedVersions = append(result.skippedVersions, version)
 	}
 	if load.purges.receipts.index.IsCoveredAfter(row.Key, previous.Timestamp, previous.Timestamp) {
-		return 0, nil
+		return nil
 	}
 	var batch client.Batch
 	batch.Put(row.Key, previous.Value)
 	batch.RequireTimestamp(row.Key, row.Timestamp)
 	batch.RequireNotPurged(row.Key, previous.Timestamp, previous.Timestamp)
 	written, err := load.cluster.Write(ctx, &batch)
-	return written.CommitTimestamp, err
+	result.restored = journalRow{row.Key, written.CommitTimestamp, previous.Timestamp}
+	return err
 }
 
 // checkImportedRows applies the last purges to the imported rows. No later run could do that, so it waits
