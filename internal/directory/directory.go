@@ -186,7 +186,7 @@ func (directory *Directory) GetAddress(node identity.NodeID) string {
 	if node == directory.options.NodeID {
 		return directory.options.Address
 	}
-	if record := directory.catalog.getNode(node); record != nil {
+	if record := directory.catalog.getNode(node); record.GetAddress() != "" {
 		return record.Address
 	}
 	return directory.seedAddresses[node]
@@ -272,10 +272,17 @@ func (directory *Directory) observeRecord(record *directorypb.Record) {
 
 func (directory *Directory) publishLocation(record *directorypb.Record) {
 	if record.Node != nil {
-		directory.options.Transport.SetAddress(identity.NodeID(record.Node.Id), record.Node.Address)
+		directory.publishAddress(record.Node)
 	}
 	if record.Shard != nil {
 		directory.publishShard(record.Shard.GetShardID())
+	}
+}
+
+// publishAddress keeps the known address of a node whose restored registration has none.
+func (directory *Directory) publishAddress(node *directorypb.NodeRecord) {
+	if node.Address != "" {
+		directory.options.Transport.SetAddress(identity.NodeID(node.Id), node.Address)
 	}
 }
 

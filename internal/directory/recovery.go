@@ -26,19 +26,48 @@ func (transaction *transaction) beginEpoch(epoch identity.Epoch) {
 	}
 }
 
-// restoreRegistration registers the sender of report again if a recovery has given up its record.
-func (service *service) restoreRegistration(report *directorypb.Report) {
-	id, cluster := report.Summary.GetNodeId(), service.catalog.getCluster()
-	if cluster.GetEpoch() == 0 || id == 0 || id >= cluster.NextNodeId {
+// restoreRegistration stores node if a recovery has given up its record. Erasure and repair would ignore it.
+func (service *service) restoreRegistration(node *directorypb.NodeRecord) {
+	id, cluster := identity.NodeID(node.Id), service.catalog.getCluster()
+	if cluster.GetEpoch() == 0 || id == 0 || node.Id >= cluster.NextNodeId || service.catalog.getNode(id) != nil {
 		return
 	}
-	service.update(func(transaction *transaction) {
-		if transaction.getNode(identity.NodeID(id)) == nil {
-			transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{
-				Id: id, Address: report.Address, Zone: report.Zone, MaxVersion: report.MaxVersion,
-			}})
+	service.writeErasure(func(transaction *transaction) {
+		if transaction.getNode(id) == nil {
+			transaction.put(&directorypb.Record{Node: node})
 		}
+	}, func(*directorypb.ServiceResponse) {})
+}
+
+// restorePeerRegistrations covers the nodes that stay down. Their records get an address from their first report.
+func (service *service) restorePeerRegistrations(report *directorypb.Report) {
+	for _, id := range slices.Concat(report.PeerIds, report.UnregisteredNodeIds) {
+		if service.catalog.getNode(identity.NodeID(id)) == nil {
+			service.restoreRegistration(&directorypb.NodeRecord{Id: id})
+		}
+	}
+}
+
+// beginReload starts to fetch the records of epoch.
+func (reporter *reporter) beginReload(epoch uint64) {
+	reporter.reload = &recordReload{epoch, newCatalog()}
+	for _, node := range reporter.catalog.listNodes() {
+		if !node.IsErased {
+			reporter.unregisteredNodeIDs = append(reporter.unregisteredNodeIDs, node.Id)
+		}
+	}
+}
+
+// listUnregisteredNodes returns the nodes that may have rows by the records of an earlier epoch, and have no record in the latest.
+func (reporter *reporter) listUnregisteredNodes() []uint32 {
+	latest := reporter.catalog
+	if reporter.reload != nil {
+		latest = reporter.reload.catalog
+	}
+	reporter.unregisteredNodeIDs = slices.DeleteFunc(reporter.unregisteredNodeIDs, func(id uint32) bool {
+		return latest.getNode(identity.NodeID(id)) != nil
 	})
+	return slices.Clone(reporter.unregisteredNodeIDs)
 }
 
 // GetEpoch returns the directory shard's epoch that the node's copy of the records belongs to.

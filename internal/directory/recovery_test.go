@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -12,6 +13,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -134,4 +136,73 @@ func TestShardsDropAHoldThatARecoveryOfTheDirectoryGaveUp(t *testing.T) {
 		cluster.waitUntil("the shard has the hold", 5*time.Second, hasHold)
 	})
 	cluster.waitUntil("the shard has no hold", 20*time.Second, func() bool { return !hasHold() })
+}
+
+// giveUpSixthNode lets node 6 join and receive a replica in the history that is given up. It then stays down with its
+// rows. The result reports whether a later overwrite of one of them counts as erased.
+func (cluster *testCluster) giveUpSixthNode(finishChange func()) (isErased func() bool) {
+	t, via := cluster.t, cluster.nodes[0]
+	cluster.giveUpChanges(func() {
+		cluster.addNodes(1)
+		cluster.world.RunFor(2 * time.Second)
+		require.Nil(t, cluster.run(via, func(agent *directory.Directory, done func(*pb.Error)) {
+			agent.MoveReplica(&pb.MoveReplicaRequest{ShardId: 2, FromNodeId: 1, ToNodeId: 6}, done)
+		}))
+		cluster.world.RunFor(5 * time.Second)
+		require.NotNil(t, cluster.nodes[5].Store.GetRoute(2))
+		cluster.killNodes(cluster.nodes[5])
+		finishChange()
+	})
+	cluster.world.RunFor(5 * time.Second)
+	response := cluster.serve(via, newPut(makeKey(0), []byte("replaces the value on node 6")))
+	require.Nil(t, response.Error)
+	cluster.world.RunFor(3 * erasureDeadline)
+	return func() bool { return uint64(via.Directory.GetErasedThrough()) >= response.Write.CommitTimestamp }
+}
+
+// Only the fifth founder's copy of the given-up records has node 6.
+func TestErasureWaitsForAStoppedNodeWhoseRegistrationWasGivenUp(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+	cluster.writeRows(10)
+	isErased := cluster.giveUpSixthNode(func() {})
+	require.False(t, isErased(), "the erasure watermark ignores node 6")
+
+	require.Nil(t, cluster.setNodeState(6, pb.NodeState_NODE_STATE_DESTROYED))
+	cluster.waitUntil("the erasure", 3*erasureDeadline, isErased)
+}
+
+func TestErasureWaitsForANodeThatNoRunningNodeKnows(t *testing.T) {
+	cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+	cluster.writeRows(10)
+	fifth := cluster.nodes[4]
+	backup := fifth.disk.Clone()
+	isErased := cluster.giveUpSixthNode(func() { // The running process keeps its disk.
+		fifth.config.FS, fifth.config.Witness = backup, &raftlog.MemoryWitness{}
+	})
+	assert.False(knownbug.ExpectFailure(t, "given-up-registration-ignored"), isErased(), "the erasure watermark ignores node 6")
+}
+
+// The data shard lives mostly on other nodes than the directory, so it keeps its voter on node 8 through the recovery.
+func TestStoppedVoterWhoseRegistrationWasGivenUpIsRegisteredAgain(t *testing.T) {
+	cluster := newTestCluster(t, 7, directory.Tuning{DisableBalancing: true})
+	moveReplica := func(from, to uint32) {
+		require.Nil(t, cluster.run(cluster.nodes[0], func(agent *directory.Directory, done func(*pb.Error)) {
+			agent.MoveReplica(&pb.MoveReplicaRequest{ShardId: 2, FromNodeId: from, ToNodeId: to}, done)
+		}))
+		cluster.world.RunFor(5 * time.Second)
+	}
+	moveReplica(1, 7)
+	moveReplica(3, 6)
+	cluster.giveUpChanges(func() {
+		cluster.addNodes(1)
+		cluster.world.RunFor(2 * time.Second)
+		moveReplica(2, 8)
+		cluster.killNodes(cluster.nodes[7])
+	})
+	cluster.waitUntil("node 8 is registered", 10*time.Second, func() bool { return cluster.nodes[0].Directory.GetNode(8) != nil })
+
+	require.NoError(t, cluster.startNode(cluster.nodes[7]))
+	cluster.waitUntil("node 8 has its address", 10*time.Second, func() bool {
+		return cluster.nodes[0].Directory.GetNode(8).Address == cluster.nodes[7].address
+	})
 }

@@ -31,6 +31,8 @@ type reporter struct {
 	// serviceEpoch is the highest that a response has named. reload is nil unless the node fetches a new epoch's records.
 	serviceEpoch uint64
 	reload       *recordReload
+	// unregisteredNodeIDs has the nodes of an earlier epoch's records, until the latest epoch has them too.
+	unregisteredNodeIDs []uint32
 
 	isInFlight, isScheduled, isRequested bool
 	nextReportTime                       time.Duration
@@ -149,6 +151,7 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 		Usages: reporter.meter.takeChanges(replicas), Erasure: reporter.erasure.report,
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
+	report.UnregisteredNodeIds = reporter.listUnregisteredNodes()
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.RecordEpoch, report.RecordSequence = reporter.getRecordPosition()
 	for _, peer := range listPeers(replicas, options.NodeID) {
@@ -216,7 +219,7 @@ func (reporter *reporter) applyFeed(feed *directorypb.Feed) {
 	}
 	reporter.stats.ReceivedRecordCount += uint64(len(feed.Records))
 	if epoch, _ := reporter.getRecordPosition(); feed.RecordEpoch != epoch {
-		reporter.reload = &recordReload{feed.RecordEpoch, newCatalog()}
+		reporter.beginReload(feed.RecordEpoch)
 	}
 	isChanged := len(feed.Records) > 0 && reporter.reload == nil
 	for _, encoded := range feed.Records {

@@ -368,7 +368,7 @@ func (service *service) applyRecord(record *directorypb.Record) {
 	if node := record.Node; node != nil {
 		id := identity.NodeID(node.Id)
 		service.nodesByToken[node.Token] = id
-		service.options.Transport.SetAddress(id, node.Address)
+		service.directory.publishAddress(node)
 		if service.nodes[id] == nil {
 			service.nodes[id] = service.newNodeState(node)
 		}

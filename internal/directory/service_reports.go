@@ -76,7 +76,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 		report.RecordSequence = 0
 	}
 	if node == nil {
-		service.restoreRegistration(report)
+		service.restoreRegistration(&directorypb.NodeRecord{Id: uint32(id), Address: report.Address, Zone: report.Zone, MaxVersion: report.MaxVersion})
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
 	}
@@ -86,6 +86,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has sent a later report", id)})
 		return
 	}
+	service.restorePeerRegistrations(report)
 	service.observeFaults(state, report.Summary)
 	if report.Summary.IsDiskFull && !state.summary.GetIsDiskFull() { // A copy to the node must end before it makes a voter.
 		service.mover.nextPlanTime = 0

@@ -1653,9 +1653,11 @@ type Report struct {
 	Watermarks *Watermarks     `protobuf:"bytes,13,opt,name=watermarks,proto3" json:"watermarks,omitempty"`
 	Retention  *RetentionFlags `protobuf:"bytes,14,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The directory shard's epoch that record_sequence belongs to.
-	RecordEpoch   uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordEpoch uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
+	// The nodes that were not erased in the records of an earlier epoch, and that those of record_epoch lack.
+	UnregisteredNodeIds []uint32 `protobuf:"varint,41,rep,packed,name=unregistered_node_ids,json=unregisteredNodeIds,proto3" json:"unregistered_node_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1791,6 +1793,13 @@ func (x *Report) GetRecordEpoch() uint64 {
 		return x.RecordEpoch
 	}
 	return 0
+}
+
+func (x *Report) GetUnregisteredNodeIds() []uint32 {
+	if x != nil {
+		return x.UnregisteredNodeIds
+	}
+	return nil
 }
 
 // ErasureEvidence is what the service knows of the nodes' files.
@@ -3016,7 +3025,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_epoch\x18\x02 \x01(\x06R\rpreviousEpoch\x129\n" +
 	"\x06lowest\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\x06lowest\x12\x1d\n" +
 	"\n" +
-	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xbc\x05\n" +
+	"service_id\x18\x04 \x01(\x06R\tserviceId\"\xf0\x05\n" +
 	"\x06Report\x12<\n" +
 	"\asummary\x18\x01 \x01(\v2\".tidemark.directory.v1.NodeSummaryR\asummary\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3037,7 +3046,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x18\r \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12C\n" +
 	"\tretention\x18\x0e \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x12!\n" +
-	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"\xde\x01\n" +
+	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\x122\n" +
+	"\x15unregistered_node_ids\x18) \x03(\rR\x13unregisteredNodeIds\"\xde\x01\n" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
