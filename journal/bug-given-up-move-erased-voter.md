@@ -1,15 +1,21 @@
-# A voter that a given-up move had erased is not rebuilt
+# A voter that a given-up move had erased was not rebuilt
 
-State: open
+State: fixed
 
-**Found by** the simulation, once its given-up histories included moves. The recovered descriptor lists a replica that its node erased when the
-move finished. The shard serves, but with one voter fewer, although every node runs.
+**Found by** the simulation, once its given-up histories included moves. The recovered descriptor listed a replica that its node had erased when the
+move finished. The shard served, but with one voter fewer, although every node ran.
 
 **Cause.** A node never recreates a replica that it has erased: with their erased peers back, the replicas that missed a move could elect a second leader.
 The repair of placement replaces only the replicas of unreachable nodes.
 
-**Why it stays open.** The manifest's record of a removal has no epoch, so a node cannot tell a snapshot that a recovery has made current again from a delayed
-one. A safe fix replaces the voter under a new ID on the same node, which needs a membership change that removes a voter first. No write is at risk beyond
-the lower redundancy, which `status` shows. `tidemark shard move` replaces the voter, and the simulation checks that.
+**Fix.** The node answers the leader's heartbeat with `KindErased`. The leader of a recovered shard then removes that voter by a membership change, and
+the repair of placement adds a replica with a new ID, on any node. No erased ID returns, and a quorum of the remaining voters is one of the previous
+configuration or intersects each of them, as for any removal.
 
-**Test.** `TestVoterErasedByAGivenUpMoveIsRebuilt` in `internal/simulation` is expected to fail.
+Recreating the ID was rejected: the manifest's record of a removal has no epoch, so a node cannot tell a snapshot that a recovery has made current
+again from a delayed one.
+
+**Tests.** `TestVoterErasedByAGivenUpMoveIsRebuilt` in `internal/simulation` was an expected failure. `TestNodesReturnAfterARecoveryThatGaveUpWrites` no longer
+replaces such voters for the system.
+
+**Cost.** Two membership changes and one snapshot for each such voter.

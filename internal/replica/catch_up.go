@@ -64,12 +64,18 @@ func (replica *Replica) commitMatchingLog(index, term uint64) bool {
 
 // handleErased ends the joint configuration early if its outgoing voter no longer exists. That
 // proves the end to be committed, even if no other replica remembers the commit.
+//
+// A plain voter can be erased if a recovery has given up its move. Its node never creates that ID again, so the leader
+// removes it, and the repair of placement adds a replica with a new ID.
 func (replica *Replica) handleErased(message *Message) {
 	peer := replica.state.Descriptor.FindReplica(message.From.GetNode())
 	if peer.GetReplicaID() == message.From && peer.Role == roleOutgoing && replica.earlyDescriptor == nil && replica.leadership == nil {
 		replica.host.stats.EarlyConfigurations++
 		replica.earlyDescriptor = &pb.ShardDescriptor{Replicas: listReplicasAfterJoint(replica.state.Descriptor)}
 		replica.raft.SetConfiguration(listMembers(replica.earlyDescriptor))
+	}
+	if peer.GetReplicaID() == message.From && peer.Role == roleVoter && replica.leadership != nil && replica.epochs.applied != 0 {
+		replica.RemoveVoter(message.From, func(*pb.Error) {}) // The next heartbeat repeats a failed attempt.
 	}
 	if message.From == replica.leaderID {
 		replica.election.forgetLeader()

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -14,7 +13,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
@@ -110,18 +108,6 @@ func (scenario *scenario) giveUp(operations func(), absent, present []*machine) 
 	}, 10*time.Second), "the recovery has not ended")
 }
 
-// replaceErasedVoters moves each voter that its running node lacks to another node, as the runbook says.
-func (scenario *scenario) replaceErasedVoters() {
-	for _, shard := range scenario.listShards() {
-		spareIndex := slices.IndexFunc(scenario.machines, func(spare *machine) bool { return shard.descriptor.FindReplica(spare.id) == nil })
-		for _, member := range shard.descriptor.Replicas {
-			if _, isHeld := shard.infos[member.GetNode()]; !isHeld && spareIndex >= 0 {
-				scenario.moveReplica(shard.descriptor.Id, member.GetNode(), scenario.machines[spareIndex].id)
-			}
-		}
-	}
-}
-
 // moveReplica ignores a refusal.
 func (scenario *scenario) moveReplica(shardID uint64, from, to identity.NodeID) {
 	request := &pb.MoveReplicaRequest{ShardId: shardID, FromNodeId: uint32(from), ToNodeId: uint32(to)}
@@ -148,11 +134,6 @@ func returnAfterRecovery(scenario *scenario) {
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
 	scenario.startLoad()
 	scenario.runFaultPhase()
-	for range 3 { // A new leader of the directory refuses a move.
-		if !scenario.waitUntil(func() bool { return scenario.findProblem() == nil }, 10*time.Second) {
-			scenario.replaceErasedVoters()
-		}
-	}
 }
 
 func TestVoterErasedByAGivenUpMoveIsRebuilt(t *testing.T) {
@@ -168,7 +149,6 @@ func TestVoterErasedByAGivenUpMoveIsRebuilt(t *testing.T) {
 		}, absent, scenario.machines[:founderCount-1])
 		scenario.endFaults()
 		scenario.runFor(30 * time.Second)
-		assert.NoError(knownbug.ExpectFailure(t, "given-up-move-erased-voter"), scenario.findProblem())
-		scenario.replaceErasedVoters()
+		require.NoError(t, scenario.findProblem())
 	})
 }
