@@ -33,6 +33,12 @@ func (descriptor *ShardDescriptor) CompareLineage(other *ShardDescriptor) (order
 	return len(left) - len(right), false
 }
 
+// HasHistoryOf reports whether the descriptor's lineage is that of other, or replaces it. Either may be nil.
+func (descriptor *ShardDescriptor) HasHistoryOf(other *ShardDescriptor) bool {
+	order, isConflict := descriptor.CompareLineage(other)
+	return order >= 0 && !isConflict
+}
+
 // HasGivenUp reports whether a recovery of the descriptor's shard has given up the split that created other.
 // In one history, a shard keeps its start key for ever.
 func (descriptor *ShardDescriptor) HasGivenUp(other *ShardDescriptor) bool {

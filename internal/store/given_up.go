@@ -78,19 +78,12 @@ func (store *Store) removeGivenUpShards(descriptor *pb.ShardDescriptor) {
 	}
 }
 
-// getEpoch returns the epoch that the replica has applied, or zero if it does not run.
-func (local *localShard) getEpoch() identity.Epoch {
+// getDescriptor returns the descriptor that the replica has applied, or nil if it does not run.
+func (local *localShard) getDescriptor() *pb.ShardDescriptor {
 	if local.replica == nil {
-		return 0
+		return nil
 	}
-	return local.replica.GetState().Descriptor.GetEpoch()
+	return local.replica.GetState().Descriptor
 }
 
-// hasRecoveryUnknownTo reports whether the replica has applied a recovery that descriptor's lineage lacks.
-func (local *localShard) hasRecoveryUnknownTo(descriptor *pb.ShardDescriptor) bool {
-	if local.replica == nil {
-		return false
-	}
-	order, isConflict := descriptor.CompareLineage(local.replica.GetState().Descriptor)
-	return order < 0 || isConflict
-}
+func (local *localShard) getEpoch() identity.Epoch { return local.getDescriptor().GetEpoch() }

@@ -59,7 +59,7 @@ func (store *Store) startChildren(parent *replica.Replica, children []*shard.Mac
 			campaignDelay = childCampaignDelay + time.Duration(store.options.Random.Int64N(int64(childCampaignDelay)))
 		}
 		store.startReplica(local, incarnation, campaignDelay)
-		if store.isRemoved(local.id, local.replicaID) { // The split is late, or a repaired parent has repeated it.
+		if store.isRemovedFrom(machine.GetState().Descriptor, local.replicaID) { // The split is late, or a repaired parent has repeated it.
 			store.removeShard(local)
 		}
 	}
@@ -120,7 +120,7 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && !local.hasRecoveryUnknownTo(descriptor) && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && descriptor.HasHistoryOf(local.getDescriptor()) && provesRemoval(descriptor, local.replicaID) {
 		store.removeShard(local)
 	}
 }
@@ -134,6 +134,22 @@ func provesRemoval(descriptor *pb.ShardDescriptor, id identity.ReplicaID) bool {
 // alone is not enough: a rebuilt or restored manifest lacks it, and catching up does not bring it back.
 func (store *Store) isRemoved(shardID identity.ShardID, id identity.ReplicaID) bool {
 	return store.engine.IsRemoved(shardID, id) || store.getRecordedDescriptor != nil && provesRemoval(store.getRecordedDescriptor(shardID), id)
+}
+
+// isRemovedFrom is isRemoved for a replica whose descriptor is own. A recovery in own's lineage voids the removals that it does not continue.
+func (store *Store) isRemovedFrom(own *pb.ShardDescriptor, id identity.ReplicaID) bool {
+	if store.getRecordedDescriptor != nil && !store.getRecordedDescriptor(own.GetShardID()).HasHistoryOf(own) {
+		return store.engine.IsRemoved(own.GetShardID(), id)
+	}
+	return store.isRemoved(own.GetShardID(), id)
+}
+
+// isErasedFor is isRemoved for the receiver of message. The sender's epoch can have given up the catalog's descriptor.
+func (store *Store) isErasedFor(message *replica.Message) bool {
+	if store.getRecordedDescriptor != nil && message.Epoch != 0 && store.getRecordedDescriptor(message.Shard).GetEpoch() != message.Epoch {
+		return store.engine.IsRemoved(message.Shard, message.To)
+	}
+	return store.isRemoved(message.Shard, message.To)
 }
 
 // handleStorageError stops the replica at once. The tables of a corrupt one stay until a snapshot
@@ -216,7 +232,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 		return
 	}
 	reply := &replica.Message{Kind: replica.KindMissing, Shard: message.Shard, From: message.To, To: message.From}
-	if store.isRemoved(message.Shard, message.To) {
+	if store.isErasedFor(message) {
 		reply.Kind = replica.KindErased
 	}
 	store.host.SendMessage(reply)

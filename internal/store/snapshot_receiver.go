@@ -163,7 +163,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	switch {
 	case store.hasFailed:
 		return makeRefusal("the node has failed")
-	case store.isRemoved(snapshot.spec.ShardID, snapshot.spec.ReplicaID):
+	case store.isRemovedFrom(snapshot.state.Descriptor, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		if snapshot.isFromLeader {
