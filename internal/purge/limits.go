@@ -54,8 +54,7 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", service.options.NodeID))
 		return
 	}
-	// The early timestamp makes no replica wait.
-	service.measureParts(parts, hlc.MinValidTimestamp, 0, func(stored *purgepb.MeasureResponse) {
+	service.measureParts(parts, cutoff, 0, func(stored *purgepb.MeasureResponse) {
 		if stored.Error != nil || stored.ByteCount <= settings.MaxBytes {
 			done(stored.Error)
 			return
@@ -128,6 +127,7 @@ func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates 
 	measureMethod.Call(service.options.Endpoint, candidates[0], request, timeout, func(response *purgepb.MeasureResponse, err error) {
 		if err == nil && response.Error != nil && response.Error.Code != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 			err = response.Error
+			service.options.Routes.UpdateAll(response.Error.Routes)
 		}
 		switch {
 		case err == nil:
@@ -142,7 +142,12 @@ func (service *Service) measurePart(request *purgepb.MeasureRequest, candidates 
 
 func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.MeasureRequest, respond func(*purgepb.MeasureResponse)) {
 	options, cutoff := &service.options, hlc.Timestamp(request.Cutoff)
-	options.Store.WaitForTimestamp(identity.ShardID(request.ShardId), getHull(request.Spans), cutoff, func(machine *shard.Machine, failure *pb.Error) {
+	shardID, hull := identity.ShardID(request.ShardId), getHull(request.Spans)
+	measure := func(machine *shard.Machine, failure *pb.Error) {
+		if failure == nil && !machine.GetState().Descriptor.GetKeySpan().ContainsSpan(hull) {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "the shard has split")
+			failure.Routes = []*pb.Route{options.Store.GetRoute(shardID)}
+		}
 		if failure != nil {
 			respond(&purgepb.MeasureResponse{Error: failure})
 			return
@@ -165,7 +170,12 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 				respond(response)
 			})
 		})
-	})
+	}
+	if request.LimitBytes == 0 { // The upper bound includes prepared writes, so it does not wait for them.
+		options.Store.WaitForCutoff(shardID, cutoff, measure)
+	} else {
+		options.Store.WaitForTimestamp(shardID, hull, cutoff, measure)
+	}
 }
 
 // sumPreparedPuts returns the size of the puts in spans, which are sorted and disjoint, that were prepared at or below through.

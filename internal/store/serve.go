@@ -132,22 +132,33 @@ func (store *Store) ReadState(id identity.ShardID, span *keyspan.Span, done func
 // WaitForTimestamp waits until the local replica's state is final for span at readTimestamp. The
 // caller may then read the machine at that timestamp, on the executor.
 func (store *Store) WaitForTimestamp(id identity.ShardID, span keyspan.Span, readTimestamp hlc.Timestamp, done func(*shard.Machine, *pb.Error)) {
+	store.waitUntilReadable(id, &span, "read_timestamp", readTimestamp, done)
+}
+
+// WaitForCutoff waits until the local replica has applied its log through cutoff. Prepared writes may be unresolved.
+func (store *Store) WaitForCutoff(id identity.ShardID, cutoff hlc.Timestamp, done func(*shard.Machine, *pb.Error)) {
+	store.waitUntilReadable(id, nil, "cutoff", cutoff, done)
+}
+
+func (store *Store) waitUntilReadable(id identity.ShardID, span *keyspan.Span, parameter string, readTimestamp hlc.Timestamp,
+	done func(*shard.Machine, *pb.Error),
+) {
 	target, failure := store.findReplica(id)
 	if failure != nil {
 		done(nil, failure)
 		return
 	}
 	if !store.isTimestampAllowed(target, readTimestamp) {
-		store.awaitTimestamp(id, "read_timestamp", readTimestamp, func(failure *pb.Error) {
+		store.awaitTimestamp(id, parameter, readTimestamp, func(failure *pb.Error) {
 			if failure != nil {
 				done(nil, failure)
 			} else {
-				store.WaitForTimestamp(id, span, readTimestamp, done)
+				store.waitUntilReadable(id, span, parameter, readTimestamp, done)
 			}
 		})
 		return
 	}
-	target.WaitUntilReadable(&span, readTimestamp, func(failure *pb.Error) {
+	target.WaitUntilReadable(span, readTimestamp, func(failure *pb.Error) {
 		if failure != nil {
 			done(nil, failure)
 		} else {
