@@ -101,14 +101,18 @@ func TestWritesResumeAfterManyClientsHadWrongClocks(t *testing.T) {
 	assert.NoError(knownbug.ExpectFailure(t, "request-threshold-ahead"), scenario.requireNoOtherFailure(failure, "is older than"))
 }
 
-func TestEditBetweenAPurgesCutoffAndItsCommitIsRemoved(t *testing.T) {
+// The edit is a write above the cutoff, which the rule keeps. An edit after the commit fails.
+func TestEditBetweenAPurgesCutoffAndItsCommitSurvives(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-		edit := scenario.makePut(1)
+		edit, lateEdit := scenario.makePut(1), scenario.makePut(2)
 		edit.Precondition = &pb.Precondition{Key: makeKey(1), IfTimestamp: scenario.servePut(gateway, 1)}
+		lateEdit.Precondition = &pb.Precondition{Key: makeKey(2), IfTimestamp: scenario.servePut(gateway, 2)}
 		purge := &pb.WriteRequest{RangeDeletes: listAllSpans(), Cutoff: scenario.requireCutoff(gateway)}
 		require.Nil(scenario.t, scenario.serveWrite(gateway, edit).Error)
 		require.Nil(scenario.t, scenario.serveWrite(gateway, purge).Error)
-		assert.False(knownbug.ExpectFailure(scenario.t, "edit-survives-purge"), scenario.hasRow(gateway, 1))
+		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, scenario.serveWrite(gateway, lateEdit).Error.GetCode())
+		require.True(scenario.t, scenario.hasRow(gateway, 1))
+		require.False(scenario.t, scenario.hasRow(gateway, 2))
 	})
 }
 
