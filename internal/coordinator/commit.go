@@ -29,6 +29,8 @@ type commit struct {
 	rangeDeletes spanSet
 	// job is that of the current step.
 	job *job
+	// preparedGeneration is that of the home shard's span, whose keys got no Prepare.
+	preparedGeneration uint64
 	// refusal is why a participant refused its part for good, or nil.
 	refusal    *pb.Error
 	isAborted  bool
@@ -47,7 +49,7 @@ func (led *ledShard) startCommit(pending *shard.PendingWrite) {
 	if pending.IsDecided() {
 		commit.executeDecision(pending, led.state.Descriptor)
 	} else {
-		commit.prepare(pending, led.state.Descriptor.GetKeySpan())
+		commit.prepare(pending, led.state.Descriptor)
 	}
 }
 
@@ -84,20 +86,21 @@ func (commit *commit) proposeOnShards(job *job, regions []keyspan.Span, buildCom
 	job.visitShards(commit, regions, visit, done)
 }
 
-func (commit *commit) prepare(pending *shard.PendingWrite, homeSpan keyspan.Span) {
+func (commit *commit) prepare(pending *shard.PendingWrite, home *pb.ShardDescriptor) {
+	commit.preparedGeneration = home.Generation
 	if failure := commit.led.coordinator.findUnavailable(commit, commit.led.state.Descriptor); failure != nil {
 		commit.decide(0, failure)
 		return
 	}
-	homeKey := commit.request.GetHomeKey()
+	homeKey, residue := commit.request.GetHomeKey(), shard.ComputeCommitResidue(commit.request)
 	buildCommand := func(span keyspan.Span) *shardpb.Command {
 		prepare := &shardpb.Prepare{
 			Part: commit.clipWrite(span), HomeKey: homeKey, Start: span.Start, End: span.End, PendingTimestamp: pending.Timestamp,
-			ConflictsWithReusedId: true,
+			ConflictsWithReusedId: true, CommitResidue: residue,
 		}
 		return &shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: prepare}}
 	}
-	commit.proposeOnShards(commit.beginStep(prepareTimeout), homeSpan.ListKeysOutside(), buildCommand, commit.finishPrepare)
+	commit.proposeOnShards(commit.beginStep(prepareTimeout), home.GetKeySpan().ListKeysOutside(), buildCommand, commit.finishPrepare)
 }
 
 // finishPrepare decides. A sealing write first waits for the puts that were prepared before it, so that it commits above them.
@@ -156,12 +159,18 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
 		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED,
 	}
+	if residue := shard.ComputeCommitResidue(commit.request); decide.Commit && residue != 0 {
+		decide.CommitResidue, decide.Generation = residue, commit.preparedGeneration
+	}
 	commit.led.propose(commit.beginStep(0), &shardpb.Command{Kind: &shardpb.Command_Decide{Decide: decide}}, func(result shard.Result) {
-		if result.Error != nil { // A split moved the pending record, or another leader finished it.
+		switch {
+		case result.Error != nil: // A split moved the pending record, or another leader finished it.
 			commit.stop()
-			return
+		case !result.Pending.IsDecided(): // A split may have moved keys of the home shard's part, which must reserve the residue.
+			commit.prepare(result.Pending, result.Descriptor)
+		default:
+			commit.executeDecision(result.Pending, result.Descriptor)
 		}
-		commit.executeDecision(result.Pending, result.Descriptor)
 	})
 }
 

@@ -2,7 +2,7 @@ package coordinator_test
 
 import (
 	"fmt"
-	"slices"
+	"math"
 	"testing"
 	"time"
 
@@ -12,65 +12,135 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// writeTiedBatches commits two named batches that put the key z at one timestamp. The first has lost the tie.
-// The cluster has the boundaries m and t.
-func (cluster *testCluster) writeTiedBatches() (loser, winner *pb.WriteRequest, commit uint64) {
-	gateway := cluster.nodes[0]
-	for attempt := range uint64(20) {
-		now := hlc.FromTime(cluster.world.GetWallTime())
-		var writes []*pb.WriteRequest
-		// A cutoff in the near future gives both home shards the same next timestamp.
-		for index, home := range []string{"a", "m"} {
-			spans, cutoff := []*pb.Span{{Start: []byte(home), End: []byte(home + "0")}}, uint64(now.Add(300*time.Millisecond))
-			cluster.requireSuccess(gateway, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff}})
-			writes = append(writes, &pb.WriteRequest{
-				Id:           &pb.RequestId{ClientId: uint64(index + 1), Sequence: attempt + 1, Timestamp: uint64(now)},
-				RangeDeletes: spans, Cutoff: uint64(now), Purge: &pb.PurgeOptions{Name: fmt.Sprint(home, attempt)},
-				Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte(home)}},
-			})
-		}
-		first := cluster.startRequest(gateway, &pb.Request{Write: proto.CloneOf(writes[0])})
-		second := cluster.startRequest(gateway, &pb.Request{Write: proto.CloneOf(writes[1])})
-		if commit = first().Write.GetCommitTimestamp(); commit != 0 && commit == second().Write.GetCommitTimestamp() {
-			// A named batch runs under a derived request ID, so either may win.
-			if row := cluster.requireSuccess(gateway, &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}}).Get.Row; string(row.Value) == "a" {
-				slices.Reverse(writes)
-			}
-			return writes[0], writes[1], commit
-		}
-		cluster.world.RunFor(time.Second)
+// writeTiedBatch commits a named batch that puts the key z, and gives z another value at the same timestamp, as a
+// write of format version 3 with otherClientID could. The cluster has the boundary m.
+func (cluster *testCluster) writeTiedBatch(name string, otherClientID uint64) (write *pb.WriteRequest, commit uint64) {
+	leader, shardID := cluster.findLeader("z")
+	proposeCommand := func(command *shardpb.Command) {
+		var result *shard.Result
+		leader.process.Post(func() { leader.Store.Propose(shardID, command, func(applied shard.Result) { result = &applied }) })
+		cluster.waitUntil(func() bool { return result != nil })
+		require.Nil(cluster.t, result.Error)
 	}
-	require.FailNow(cluster.t, "no two batches have tied")
-	return nil, nil, 0
+	now := uint64(hlc.FromTime(cluster.world.GetWallTime()))
+	other := &pb.WriteRequest{
+		Id: &pb.RequestId{ClientId: otherClientID, Sequence: 1, Timestamp: now}, Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte("tied")}},
+	}
+	proposeCommand(&shardpb.Command{Kind: &shardpb.Command_Prepare{Prepare: &shardpb.Prepare{Part: other, HomeKey: []byte("b"), PendingTimestamp: now}}})
+	write = &pb.WriteRequest{
+		Id:           &pb.RequestId{ClientId: 1, Sequence: now, Timestamp: now},
+		RangeDeletes: []*pb.Span{{Start: []byte("a"), End: []byte("b")}}, Cutoff: now, Purge: &pb.PurgeOptions{Name: name},
+		Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte(name)}},
+	}
+	commit = cluster.requireSuccess(leader, &pb.Request{Write: proto.CloneOf(write)}).Write.CommitTimestamp
+	proposeCommand(&shardpb.Command{Kind: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Id: other.Id, CommitTimestamp: commit}}})
+	return write, commit
 }
 
 func TestBatchThatLostATieKeepsItsResult(t *testing.T) {
-	cluster := startCluster(t, 1, "m", "t")
-	loser, winner, commit := cluster.writeTiedBatches()
-	for index, write := range []*pb.WriteRequest{loser, winner} {
+	for otherClientID, expectedValue := range map[uint64]string{math.MaxUint64: "tied", 0: "batch"} {
+		cluster := startCluster(t, 1, "m")
+		write, commit := cluster.writeTiedBatch("batch", otherClientID)
+		row := cluster.requireSuccess(cluster.nodes[0], &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}}).Get.Row
+		require.Equal(t, []any{expectedValue, commit}, []any{string(row.Value), row.Timestamp})
+
 		retry := cluster.requireSuccess(cluster.nodes[1], &pb.Request{Write: proto.CloneOf(write)})
 		require.Equal(t, commit, retry.Write.CommitTimestamp)
 
-		write.Id.ClientId = uint64(10 + index)
+		write.Id.ClientId = 10
 		rerun := cluster.requireSuccess(cluster.nodes[2], &pb.Request{Write: proto.CloneOf(write)})
 		require.Equal(t, commit, rerun.Write.CommitTimestamp)
 		require.True(t, rerun.Write.AlreadyRun)
+
+		if expectedValue == "batch" {
+			write.Id.ClientId, write.Mutations[0].Value = 20, []byte("other")
+			require.ErrorContains(t, cluster.startRequest(cluster.nodes[3], &pb.Request{Write: write})().Error, "a value differs")
+		}
 	}
-	winner.Id.ClientId, winner.Mutations[0].Value = 20, []byte("other")
-	require.ErrorContains(t, cluster.startRequest(cluster.nodes[3], &pb.Request{Write: winner})().Error, "a value differs")
 }
 
-func TestEditFailsAfterItsWriteLostATie(t *testing.T) {
+// advanceShards logs a cutoff in the near future on the shards of keys, whose next timestamps are then equal.
+func (cluster *testCluster) advanceShards(keys ...string) {
+	cutoff := uint64(hlc.FromTime(cluster.world.GetWallTime().Add(300 * time.Millisecond)))
+	for _, key := range keys {
+		spans := []*pb.Span{{Start: []byte(key), End: []byte(key + "0")}}
+		cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: &pb.WriteRequest{RangeDeletes: spans, Cutoff: cutoff}})
+	}
+}
+
+func TestEditFailsAfterAConcurrentWriteHasReplacedItsWrite(t *testing.T) {
 	cluster := startCluster(t, 1, "m", "t")
-	_, _, commit := cluster.writeTiedBatches()
-	edit := newPuts("z")
-	edit.Write.Precondition = &pb.Precondition{Key: []byte("z"), IfTimestamp: commit}
-	code := cluster.startRequest(cluster.nodes[1], edit)().Error.GetCode()
-	require.Contains(t, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED}, code)
-	assert.Equal(knownbug.ExpectFailure(t, "tie-lost-update"), pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, code)
+	for attempt := range uint64(20) {
+		now := uint64(hlc.FromTime(cluster.world.GetWallTime()))
+		cluster.advanceShards("a", "m")
+		commits := map[string]uint64{}
+		waitByHome := map[string]func() *pb.Response{}
+		for index, home := range []string{"a", "m"} {
+			waitByHome[home] = cluster.startRequest(cluster.nodes[0], &pb.Request{Write: &pb.WriteRequest{
+				Id:           &pb.RequestId{ClientId: uint64(index + 1), Sequence: attempt + 1, Timestamp: now},
+				RangeDeletes: []*pb.Span{{Start: []byte(home), End: []byte(home + "0")}}, Cutoff: now,
+				Purge: &pb.PurgeOptions{Name: fmt.Sprint(home, attempt)}, Mutations: []*pb.Mutation{{Key: []byte("z"), Value: []byte(home)}},
+			}})
+		}
+		for _, home := range []string{"a", "m"} {
+			response := waitByHome[home]()
+			require.Nil(t, response.Error)
+			commits[home] = response.Write.CommitTimestamp
+		}
+		row := cluster.requireSuccess(cluster.nodes[0], &pb.Request{Get: &pb.GetRequest{Key: []byte("z")}}).Get.Row
+		replacedHome := map[string]string{"a": "m", "m": "a"}[string(row.Value)]
+		edit := newPuts("z")
+		edit.Write.Precondition = &pb.Precondition{Key: []byte("z"), IfTimestamp: commits[replacedHome]}
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, cluster.startRequest(cluster.nodes[1], edit)().Error.GetCode())
+		cluster.world.RunFor(time.Second)
+	}
+}
+
+// There are enough writes for some to choose the same residue.
+func TestConcurrentWritesOfOneKeyHaveDistinctTimestamps(t *testing.T) {
+	cluster := startCluster(t, 1, "h", "m", "t")
+	cluster.advanceShards("a", "h", "m", "z")
+	var waits []func() *pb.Response
+	for index := range 1500 {
+		keys := [][]string{{"a", "z"}, {"h", "z"}, {"m", "z"}, {"z"}, {"z"}}[index%5]
+		waits = append(waits, cluster.startRequest(cluster.nodes[index/5%5], newPuts(keys...)))
+		cluster.world.RunFor(10 * time.Microsecond)
+	}
+	commits := map[uint64]bool{}
+	for _, waitForResponse := range waits {
+		response := waitForResponse()
+		require.Nil(t, response.Error)
+		commits[response.Write.CommitTimestamp] = true
+	}
+	require.Equal(t, len(waits), len(commits))
+}
+
+func TestKeysThatASplitTakesFromTheHomeShardAreReserved(t *testing.T) {
+	cluster := startCluster(t, 1, "m", "t")
+	home, homeID := cluster.findLeader("a")
+	participant, _ := cluster.findLeader("z")
+	require.NotEqual(t, home.id, participant.id)
+	write := newPuts("a", "h", "z")
+	write.Write.Id = cluster.newRequestID()
+	id, isReserved := shardpb.ConvertRequestID(write.Write.Id), false
+	waitForWrite := cluster.startRequest(home, write)
+	home.process.Post(func() { home.Store.Split(homeID, [][]byte{[]byte("g")}, []identity.ShardID{1000}, func(*pb.Error) {}) })
+	cluster.waitUntil(func() bool {
+		for _, replica := range home.Store.AppendReplicas(nil) {
+			if state := replica.GetState(); state.Descriptor.GetId() == 1000 && state.FindPrepared(id).GetCommitResidue() != 0 {
+				isReserved = true
+			}
+		}
+		return isReserved || home.Coordinator.GetStats().CommitCount > 0
+	})
+	require.True(t, isReserved)
+	require.Nil(t, waitForWrite().Error)
 }
 
 func TestPendingSequenceIsRefusedWithAnotherTimestamp(t *testing.T) {
@@ -82,6 +152,23 @@ func TestPendingSequenceIsRefusedWithAnotherTimestamp(t *testing.T) {
 	waitForFirst, waitForSecond := cluster.startRequest(home, first), cluster.startRequest(home, second)
 	require.ElementsMatch(t, []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT},
 		[]pb.ErrorCode{waitForFirst().Error.GetCode(), waitForSecond().Error.GetCode()})
+}
+
+func TestRetryWithAnotherHomePositionDoesNotRestoreARow(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second} {
+		cluster := startCluster(t, 1, "h", "m")
+		write := newPuts("a", "h", "z")
+		write.Write.Id = cluster.newRequestID()
+		cluster.requireSuccess(cluster.nodes[0], proto.CloneOf(write))
+		if cluster.world.RunFor(delay); delay > 0 {
+			cluster.requireSuccess(cluster.nodes[0], &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("z"), Delete: true}}}})
+		}
+		expected := cluster.scanTimestamps(cluster.nodes[0])
+		write.Write.HomePosition = 3
+		require.Equal(t, "z", string(write.Write.GetHomeKey()))
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, cluster.startRequest(cluster.nodes[0], write)().Error.GetCode())
+		require.Equal(t, expected, cluster.scanTimestamps(cluster.nodes[0]))
+	}
 }
 
 // The first home shard has the stored result, and the second knows nothing of it.

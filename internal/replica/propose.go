@@ -19,7 +19,8 @@ type proposer struct {
 	replica *Replica
 	batch   shard.EntryBuilder
 	batched []proposal
-	// fullBatches precede batch. They reached maxBatchBytes while no entry could be proposed, as during a transfer.
+	// fullBatches precede batch. They could not take the next command, or reached maxBatchBytes while no entry
+	// could be proposed, as during a transfer.
 	fullBatches []fullBatch
 	proposed    []proposedEntry
 	// spareProposals is an empty array for the next batch.
@@ -101,6 +102,9 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result)) {
 	failure, prepare := replica.checkLeader(), command.GetPrepare()
 	if failure == nil && prepare != nil {
+		failure = replica.checkPreparedID(prepare)
+	}
+	if failure == nil && prepare != nil {
 		failure = replica.leadership.proposer.checkPrepare(prepare)
 	}
 	if failure != nil {
@@ -116,9 +120,24 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 		oldestRequest, _ := replica.getRequestWindow()
 		advance.RequestThreshold, proposer.gcThreshold = uint64(oldestRequest), max(proposer.gcThreshold, hlc.Timestamp(advance.Threshold))
 	}
+	if proposer := &replica.leadership.proposer; !proposer.batch.CanAddCommand(command) {
+		proposer.startNextBatch()
+	}
 	previousSize := replica.leadership.proposer.batch.GetSize()
 	replica.leadership.proposer.batch.AddCommand(command)
 	replica.leadership.proposer.addProposal(proposal{done: done, isCrossShard: prepare != nil}, previousSize)
+}
+
+// checkPreparedID refuses the part of a write whose request ID has committed with this shard as its home, as after a
+// retry with another home_position. Until a decision is applied, the home shard's own part refuses it.
+func (replica *Replica) checkPreparedID(prepare *shardpb.Prepare) *pb.Error {
+	id := shardpb.ConvertRequestID(prepare.GetPart().GetId())
+	result, _ := replica.machine.FindResult(replica.state, id, func() shard.Fingerprint { return shard.Fingerprint{} })
+	if result.Write == nil && result.Pending.GetCommitTimestamp() == 0 {
+		return nil
+	}
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		"a write with sequence %d has already committed with another home key; a retry must repeat the whole write", id.Sequence)
 }
 
 func (proposer *proposer) addProposal(added proposal, previousSize int) {
@@ -130,8 +149,7 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 	replica.host.proposalBytes += proposer.batch.GetSize() - previousSize
 	if proposer.batch.GetSize() >= maxBatchBytes {
 		if proposer.proposeBatch(); len(proposer.batched) > 0 {
-			proposer.fullBatches = append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched})
-			proposer.batch, proposer.batched = shard.EntryBuilder{}, nil
+			proposer.startNextBatch()
 		}
 	}
 	// Other commands than plain writes are steps of longer protocols, whose waits would add up.
@@ -140,6 +158,12 @@ func (proposer *proposer) addProposal(added proposal, previousSize int) {
 	} else if host.batchingLeaders.addReplica(replica) {
 		host.Loop.Defer(env.PhaseBatch, host.closeBatchesFunc)
 	}
+}
+
+// startNextBatch moves the batch to fullBatches.
+func (proposer *proposer) startNextBatch() {
+	proposer.fullBatches = append(proposer.fullBatches, fullBatch{proposer.batch, proposer.batched})
+	proposer.batch, proposer.batched = shard.EntryBuilder{}, nil
 }
 
 // closeBatch makes the batched commands an entry in this cycle.
@@ -191,8 +215,8 @@ func (proposer *proposer) finishEntry() []byte {
 func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []proposal) []byte {
 	replica := proposer.replica
 	host := replica.host
-	first := max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1,
-		builder.GetMinTimestamp(), proposer.requestedTimestamp)
+	first := builder.ChooseFirstTimestamp(
+		max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1, proposer.requestedTimestamp))
 	count := len(proposals)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
 	host.Clock.Observe(replica.highestLogTimestamp)

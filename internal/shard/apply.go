@@ -14,7 +14,7 @@ import (
 
 // Result is the answer to one command.
 type Result struct {
-	// Timestamp is the command's timestamp. For a Prepare, it is the part's first timestamp, and for a
+	// Timestamp is the command's timestamp. For a Prepare without a commit residue, it is the part's first timestamp, and for a
 	// GCPolicy the GC threshold.
 	// For an Order, it is that of the part if it is still prepared, or zero.
 	Timestamp hlc.Timestamp
@@ -28,7 +28,7 @@ type Result struct {
 	Error *pb.Error
 	// IsPending is set for a cross-shard write that has not finished. The coordinator answers it.
 	IsPending bool
-	// Pending is the record of such a write. For a Decide, it holds the final decision.
+	// Pending is the record of such a write. For a Decide, it holds the final decision, or none if the generation differs.
 	Pending *PendingWrite
 }
 
@@ -85,6 +85,7 @@ func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome,
 		}
 	}
 	machine.insertTombstones()
+	machine.pruneReservations()
 	machine.publishState()
 	return outcome, nil
 }
@@ -116,7 +117,7 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, resul
 		commands = rest
 		timestamp := header.FirstTimestamp + hlc.Timestamp(index)
 		result := Result{Timestamp: timestamp}
-		if encoding != encodingPlainWrite || !machine.applyPlainWrite(body, timestamp, results != nil, &result) {
+		if encoding != encodingPlainWrite || machine.mayBeReserved(timestamp) || !machine.applyPlainWrite(body, timestamp, results != nil, &result) {
 			if decoder == nil {
 				decoder = new(commandDecoder)
 			}
@@ -148,11 +149,13 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	}
 	switch kind := command.Kind.(type) {
 	case *shardpb.Command_Write:
-		err = machine.applyWrite(kind.Write, timestamp, result)
+		if result.Error = machine.checkWriteTimestamp(kind.Write, timestamp); result.Error == nil {
+			err = machine.applyWrite(kind.Write, timestamp, result)
+		}
 	case *shardpb.Command_Prepare:
-		machine.applyPrepare(kind.Prepare, timestamp, result)
+		machine.applyReservingPrepare(kind.Prepare, timestamp, result)
 	case *shardpb.Command_Decide:
-		err = machine.applyDecide(kind.Decide, timestamp, result)
+		err = machine.applyCheckedDecide(kind.Decide, timestamp, result)
 	case *shardpb.Command_Resolve:
 		machine.applyResolve(kind.Resolve)
 	case *shardpb.Command_Order:

@@ -250,7 +250,7 @@ func formatResult(result Result) string {
 	switch {
 	case result.Error != nil:
 		return formatError(result.Error)
-	case result.IsPending:
+	case result.IsPending, result.Pending != nil && !result.Pending.IsDecided():
 		return "pending"
 	case result.Pending.GetError() != nil:
 		return formatError(result.Pending.Error)

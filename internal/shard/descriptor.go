@@ -124,11 +124,16 @@ func (state *State) clipTo(span keyspan.Span) *State {
 	}
 	for _, prepared := range state.Prepared {
 		if part := shardpb.ClipWrite(prepared.Part, span); part != nil {
-			clipped.Prepared = append(clipped.Prepared, &PreparedWrite{
-				Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp, PendingTimestamp: prepared.PendingTimestamp,
-				ConflictsWithReusedId: prepared.ConflictsWithReusedId,
-			})
+			clipped.Prepared = append(clipped.Prepared, copyPrepared(prepared, part))
 		}
 	}
 	return clipped.indexRecords()
+}
+
+// copyPrepared returns a copy of prepared that has part.
+func copyPrepared(prepared *PreparedWrite, part *pb.WriteRequest) *PreparedWrite {
+	return &PreparedWrite{
+		Part: part, HomeKey: prepared.HomeKey, Timestamp: prepared.Timestamp, PendingTimestamp: prepared.PendingTimestamp,
+		ConflictsWithReusedId: prepared.ConflictsWithReusedId, CommitResidue: prepared.CommitResidue,
+	}
 }

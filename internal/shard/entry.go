@@ -53,6 +53,9 @@ type EntryBuilder struct {
 	flags byte
 	// highestReferenced is the highest timestamp that a command must be stamped above.
 	highestReferenced hlc.Timestamp
+	// commitResidue, if not zero, is the residue that the timestamp of the command at commitIndex must have.
+	commitResidue uint32
+	commitIndex   int
 }
 
 // AddWrite appends a validated write that has its ID and, if it has range deletes, its cutoff.
@@ -69,8 +72,19 @@ func (builder *EntryBuilder) AddWrite(request *pb.WriteRequest) {
 	binary.LittleEndian.PutUint32(builder.data[start-4:], uint32(len(builder.data)-start))
 }
 
-// AddCommand appends command. One that changes the descriptor must be the only command of its entry.
+// CanAddCommand is false for a second Decide with a commit residue: the first one fixes the residues of all commands.
+func (builder *EntryBuilder) CanAddCommand(command *shardpb.Command) bool {
+	return builder.commitResidue == 0 || command.GetDecide().GetCommitResidue() == 0
+}
+
+// AddCommand appends command, which CanAddCommand accepts. One that changes the descriptor must be the only command of its entry.
 func (builder *EntryBuilder) AddCommand(command *shardpb.Command) {
+	if !builder.CanAddCommand(command) {
+		panic(fmt.Sprintf("commands %d and %d of an entry both have a commit residue", builder.commitIndex, builder.count))
+	}
+	if residue := command.GetDecide().GetCommitResidue(); residue != 0 {
+		builder.commitResidue, builder.commitIndex = residue, builder.count
+	}
 	if ChangesDescriptor(command) {
 		builder.flags |= flagChangesDescriptor
 	}
@@ -132,15 +146,25 @@ func (builder *EntryBuilder) GetCount() int { return builder.count }
 // GetSize returns the size of the commands in bytes.
 func (builder *EntryBuilder) GetSize() int { return max(len(builder.data)-entryHeaderBytes, 0) }
 
-// GetMinTimestamp returns the lowest first timestamp that the commands permit. The entry must also
-// be stamped above every earlier entry.
+// GetMinTimestamp returns the lowest first timestamp that the timestamps in the commands permit.
 func (builder *EntryBuilder) GetMinTimestamp() hlc.Timestamp { return builder.highestReferenced + 1 }
+
+// ChooseFirstTimestamp returns the lowest first timestamp at or above lowest that the commands permit.
+// lowest must be above every earlier entry.
+func (builder *EntryBuilder) ChooseFirstTimestamp(lowest hlc.Timestamp) hlc.Timestamp {
+	first := max(lowest, builder.GetMinTimestamp())
+	if builder.commitResidue == 0 {
+		return first
+	}
+	actual := getResidue(first + hlc.Timestamp(builder.commitIndex))
+	return first + hlc.Timestamp((builder.commitResidue+residueModulus-actual)%residueModulus)
+}
 
 // Finish returns the entry's data and resets the builder. An entry without commands only advances
 // the shard's timestamp to first.
 func (builder *EntryBuilder) Finish(first hlc.Timestamp) []byte {
-	if first < builder.GetMinTimestamp() {
-		panic(fmt.Sprintf("first timestamp %d is below the entry's minimum %d", first, builder.GetMinTimestamp()))
+	if permitted := builder.ChooseFirstTimestamp(first); first != permitted {
+		panic(fmt.Sprintf("first timestamp %d is below the next one that the entry permits, %d", first, permitted))
 	}
 	header := append(make([]byte, 0, entryHeaderBytes), entryFormatVersion, builder.flags)
 	header = binary.LittleEndian.AppendUint32(header, uint32(builder.count))

@@ -44,6 +44,8 @@ type Machine struct {
 	// The remaining fields belong to the writer.
 	state   State
 	results resultTable
+	// reservations is derived from state.Prepared.
+	reservations reservationIndex
 	// ownsRecords is set while state.Pending and state.Prepared share no array with a published State.
 	ownsRecords bool
 	// tombstones are applied, but not yet in the tree. They are inserted together.
@@ -107,6 +109,7 @@ func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
 func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults, seals *sealset.Set) *Machine {
 	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
 	machine.state.Seals = seals.ClipTo(decoded.Shard.GetKeySpan())
+	machine.reservations = indexReservations(machine.state.Prepared)
 	machine.publishState()
 	return machine
 }

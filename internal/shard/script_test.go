@@ -119,6 +119,7 @@ func (script *script) runLine(text string) string {
 // parseCommand returns a command, and a key of the shard that it goes to by default.
 func (script *script) parseCommand(verb string, line scriptLine) (*shardpb.Command, []byte) {
 	request, command := script.requests[line.options["id"]], new(shardpb.Command)
+	residue := uint32(script.parseNumber(line.options["residue"]))
 	switch verb {
 	case "advance":
 		return nil, nil
@@ -147,10 +148,13 @@ func (script *script) parseCommand(verb string, line scriptLine) (*shardpb.Comma
 			span = parseSpan(line.words[0])
 		}
 		command.Kind = &shardpb.Command_Prepare{Prepare: shardpb.NewPrepare(request, span)}
+		command.GetPrepare().CommitResidue = residue
 	case "commit", "abort":
 		command.Kind = &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: request.Id, Commit: verb == "commit"}}
 	case "decide":
-		command.Kind = &shardpb.Command_Decide{Decide: &shardpb.Decide{Id: request.Id, Commit: true, DefersResolution: true}}
+		command.Kind = &shardpb.Command_Decide{Decide: &shardpb.Decide{
+			Id: request.Id, Commit: true, DefersResolution: true, CommitResidue: residue, Generation: script.parseNumber(line.options["generation"]),
+		}}
 	case "order", "resolve":
 		resolve := (&PendingWrite{Request: request, CommitTimestamp: script.parseNumber(line.options["commit"])}).NewResolve()
 		command.Kind = &shardpb.Command_Resolve{Resolve: resolve}

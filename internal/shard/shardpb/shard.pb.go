@@ -347,8 +347,11 @@ type Prepare struct {
 	// Makes the part conflict with the precondition of a write that has its ID but another home key.
 	// Unset only in entries of older releases.
 	ConflictsWithReusedId bool `protobuf:"varint,6,opt,name=conflicts_with_reused_id,json=conflictsWithReusedId,proto3" json:"conflicts_with_reused_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// If not zero, the commit timestamp modulo 4,096. The part reserves such timestamps on its keys, and the
+	// command fails with ABORTED if a part with another home key has reserved them on one of those.
+	CommitResidue uint32 `protobuf:"varint,16,opt,name=commit_residue,json=commitResidue,proto3" json:"commit_residue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
@@ -423,6 +426,13 @@ func (x *Prepare) GetConflictsWithReusedId() bool {
 	return false
 }
 
+func (x *Prepare) GetCommitResidue() uint32 {
+	if x != nil {
+		return x.CommitResidue
+	}
+	return 0
+}
+
 // Decide logs the home shard's decision, and discards its own part after an abort. The first decision is final.
 // A commit becomes an abort if the precondition fails or an undecided write overlaps its key.
 type Decide struct {
@@ -434,7 +444,12 @@ type Decide struct {
 	// Unset only in entries of older releases, whose commit also applies the home shard's part and adds the receipt.
 	DefersResolution bool `protobuf:"varint,4,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
 	// For an abort: a participant has refused a sealed key, so the result is SEALED.
-	IsSealed      bool `protobuf:"varint,8,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	IsSealed bool `protobuf:"varint,8,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// For a commit: that of the Prepare commands. If not zero, it is the command's timestamp modulo 4,096.
+	CommitResidue uint32 `protobuf:"varint,16,opt,name=commit_residue,json=commitResidue,proto3" json:"commit_residue,omitempty"`
+	// For a commit: if not zero, the generation that the shard had when the write was prepared. With another
+	// one, the command decides nothing, because a split may have added a participant.
+	Generation    uint64 `protobuf:"varint,17,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +517,20 @@ func (x *Decide) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *Decide) GetCommitResidue() uint32 {
+	if x != nil {
+		return x.CommitResidue
+	}
+	return 0
+}
+
+func (x *Decide) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Order raises a participant's timestamp above the commit timestamp of a write. No part of the write
@@ -1625,8 +1654,10 @@ type PreparedWrite struct {
 	PendingTimestamp uint64 `protobuf:"fixed64,4,opt,name=pending_timestamp,json=pendingTimestamp,proto3" json:"pending_timestamp,omitempty"`
 	// That of the Prepare.
 	ConflictsWithReusedId bool `protobuf:"varint,5,opt,name=conflicts_with_reused_id,json=conflictsWithReusedId,proto3" json:"conflicts_with_reused_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// That of the first Prepare that had one.
+	CommitResidue uint32 `protobuf:"varint,16,opt,name=commit_residue,json=commitResidue,proto3" json:"commit_residue,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreparedWrite) Reset() {
@@ -1692,6 +1723,13 @@ func (x *PreparedWrite) GetConflictsWithReusedId() bool {
 		return x.ConflictsWithReusedId
 	}
 	return false
+}
+
+func (x *PreparedWrite) GetCommitResidue() uint32 {
+	if x != nil {
+		return x.CommitResidue
+	}
+	return 0
 }
 
 // Receipt records a committed write that has range deletes.
@@ -2387,20 +2425,25 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06cancel\x18\x14 \x01(\v2\x19.tidemark.shard.v1.CancelH\x00R\x06cancel\x12C\n" +
 	"\ffinish_split\x18\x15 \x01(\v2\x1e.tidemark.shard.v1.FinishSplitH\x00R\vfinishSplit\x12C\n" +
 	"\fchange_seals\x18\x18 \x01(\v2\x1e.tidemark.shard.v1.ChangeSealsH\x00R\vchangeSealsB\x06\n" +
-	"\x04kind\"\xe1\x01\n" +
+	"\x04kind\"\x88\x02\n" +
 	"\aPrepare\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
 	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\x127\n" +
-	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\"\xce\x01\n" +
+	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\x12%\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\x95\x02\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
 	"\x19highest_prepare_timestamp\x18\x03 \x01(\x06R\x17highestPrepareTimestamp\x12+\n" +
 	"\x11defers_resolution\x18\x04 \x01(\bR\x10defersResolution\x12\x1b\n" +
-	"\tis_sealed\x18\b \x01(\bR\bisSealed\"{\n" +
+	"\tis_sealed\x18\b \x01(\bR\bisSealed\x12%\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x11 \x01(\x04R\n" +
+	"generation\"{\n" +
 	"\x05Order\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1a.tidemark.shard.v1.ResolveR\aresolve\x12<\n" +
 	"\x10participant_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x0fparticipantSpan\"\x80\x01\n" +
@@ -2483,13 +2526,14 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12(\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12+\n" +
-	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\xdd\x01\n" +
+	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\x84\x02\n" +
 	"\rPreparedWrite\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\x127\n" +
-	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\"\xb9\x02\n" +
+	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\x12%\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xb9\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +

@@ -486,6 +486,13 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitResidue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitResidue))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ConflictsWithReusedId {
 		i--
 		if m.ConflictsWithReusedId {
@@ -577,6 +584,20 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.CommitResidue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitResidue))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsSealed {
 		i--
@@ -1759,6 +1780,13 @@ func (m *PreparedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitResidue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitResidue))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ConflictsWithReusedId {
 		i--
 		if m.ConflictsWithReusedId {
@@ -2741,6 +2769,9 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.ConflictsWithReusedId {
 		n += 2
 	}
+	if m.CommitResidue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitResidue))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2772,6 +2803,12 @@ func (m *Decide) SizeVT() (n int) {
 	}
 	if m.IsSealed {
 		n += 2
+	}
+	if m.CommitResidue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitResidue))
+	}
+	if m.Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3226,6 +3263,9 @@ func (m *PreparedWrite) SizeVT() (n int) {
 	}
 	if m.ConflictsWithReusedId {
 		n += 2
+	}
+	if m.CommitResidue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitResidue))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4438,6 +4478,25 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConflictsWithReusedId = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4603,6 +4662,44 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6899,6 +6996,25 @@ func (m *PreparedWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConflictsWithReusedId = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9291,6 +9407,25 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConflictsWithReusedId = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9456,6 +9591,44 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11748,6 +11921,25 @@ func (m *PreparedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConflictsWithReusedId = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitResidue", wireType)
+			}
+			m.CommitResidue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitResidue |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
