@@ -27,3 +27,11 @@ func (expected Ownership) CheckOwner(actual Owner) error {
 	return fmt.Errorf("it belongs to node %d of cluster %d, expected node %d of cluster %d",
 		actual.NodeID, actual.ClusterID, expected.NodeID, expected.ClusterID)
 }
+
+// CheckReplica returns an error if id, which a file without an owner holds, is a replica of another node. It accepts zero.
+func (expected Ownership) CheckReplica(id ReplicaID) error {
+	if id == 0 || expected.NodeID == 0 || id.GetNode() == expected.NodeID {
+		return nil
+	}
+	return fmt.Errorf("it holds a replica of node %d, expected node %d", id.GetNode(), expected.NodeID)
+}

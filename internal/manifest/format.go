@@ -74,12 +74,20 @@ func getFrameAt(data []byte, position framePosition) ([]byte, bool) {
 	return frame, crc32.Update(position.previousChecksum, checksumTable, frame[frameHeaderBytes:]) == binary.LittleEndian.Uint32(frame[24:])
 }
 
+// fileContents is what a manifest file holds besides its checkpoints.
+type fileContents struct {
+	owner    identity.Owner
+	segments segmentList
+	// lastFrame is the last frame that is not empty, or the first. It ends at end.
+	lastFrame []byte
+	end       framePosition
+}
+
 // decodeFile returns the checkpoints in the contents of a manifest file, ordered by shard ID, and
-// fills removals and owner. It ignores a damaged last frame, which is a commit that a crash interrupted.
-func decodeFile(data []byte, removals removalSet, owner *identity.Owner) ([]*manifestpb.Checkpoint, error) {
+// fills removals and contents. It ignores a damaged last frame, which is a commit that a crash interrupted.
+func decodeFile(data []byte, removals removalSet, contents *fileContents) ([]*manifestpb.Checkpoint, error) {
 	checkpoints := checkpointSet{}
 	var position framePosition
-	var segments segmentList
 	for hasHeaderAt(data, int(position.offset)) {
 		version := binary.LittleEndian.Uint32(data[position.offset+4:])
 		if version == 1 {
@@ -91,11 +99,13 @@ func decodeFile(data []byte, removals removalSet, owner *identity.Owner) ([]*man
 		if !isIntact {
 			break
 		}
-		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &segments, owner); err != nil {
+		if err := checkpoints.applyPayload(frame[frameHeaderBytes:], removals, &contents.segments, &contents.owner); err != nil {
 			// The checksum matched, so this is no damage, and the node must not discard its tables for it.
 			return nil, fmt.Errorf("read manifest: frame at offset %d: %w", position.offset, err)
 		}
-		position = position.skipFrame(frame)
+		if position = position.skipFrame(frame); len(frame) > frameHeaderBytes || contents.lastFrame == nil {
+			contents.lastFrame, contents.end = frame, position
+		}
 	}
 	offset := int(position.offset)
 	// The first frame is synced before the file gets its name, and each frame before the next starts.

@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -68,9 +70,13 @@ type commitGroup struct {
 // in shard ID order. They are durable on return, and must not be modified.
 func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*Manifest, []*manifestpb.Checkpoint, error) {
 	removals, path := removalSet{}, filepath.Join(directory, FileName)
-	checkpoints, owner, err := readFile(fileSystem, path, removals)
+	checkpoints, contents, err := readFile(fileSystem, path, removals)
 	if err == nil {
-		if err := ownership.CheckOwner(owner); err != nil {
+		err := ownership.CheckOwner(contents.owner)
+		for _, checkpoint := range checkpoints {
+			err = cmp.Or(err, ownership.CheckReplica(identity.ReplicaID(checkpoint.ReplicaId)))
+		}
+		if err != nil {
 			return nil, nil, fmt.Errorf("refuse %s: %w", path, err)
 		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -85,10 +91,37 @@ func Open(fileSystem env.FS, directory string, ownership identity.Ownership) (*M
 		manifest.countReferences(checkpoint, 1)
 	}
 	// Rewriting drops a torn frame, and makes an intact but unsynced one durable.
-	if err := manifest.Rewrite(); err != nil {
+	err = manifest.Rewrite()
+	if errors.Is(err, syscall.ENOSPC) && contents.lastFrame != nil && contents.owner == ownership.Owner { // Only a rewrite names the owner.
+		err = manifest.continueFile(contents)
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	return manifest, checkpoints, nil
+}
+
+// continueFile prepares the existing file for appends, on a disk without room for a second copy. The age of its
+// superseded checkpoints is unknown, so they hold back every watermark until the next rewrite.
+func (manifest *Manifest) continueFile(contents fileContents) error {
+	file, err := manifest.fs.Open(filepath.Join(manifest.directory, FileName))
+	if err != nil {
+		return fmt.Errorf("open manifest: %w", err)
+	}
+	// After a failed sync, the page cache can hold a frame that the disk never gets. The first was synced before the file had its name.
+	if offset := contents.end.offset - int64(len(contents.lastFrame)); offset > 0 {
+		_, err = file.WriteAt(contents.lastFrame, offset)
+	}
+	if err == nil {
+		err = errors.Join(file.Truncate(contents.end.offset), file.Sync(), manifest.fs.SyncDirectory(manifest.directory))
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("continue manifest: %w", err), file.Close())
+	}
+	manifest.file, manifest.end, manifest.segments = file, contents.end, contents.segments.getNumbers()
+	manifest.rewriteBytes = max(minRewriteBytes, rewriteRatio*manifest.end.offset)
+	manifest.writeSeal()
+	return nil
 }
 
 // ReadFile returns the checkpoints in the manifest at path without modifying it.
@@ -97,22 +130,22 @@ func ReadFile(fileSystem env.FS, path string) ([]*manifestpb.Checkpoint, error) 
 	return checkpoints, err
 }
 
-func readFile(fileSystem env.FS, path string, removals removalSet) (_ []*manifestpb.Checkpoint, owner identity.Owner, _ error) {
+func readFile(fileSystem env.FS, path string, removals removalSet) (_ []*manifestpb.Checkpoint, contents fileContents, _ error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return nil, owner, fmt.Errorf("open manifest: %w", err)
+		return nil, contents, fmt.Errorf("open manifest: %w", err)
 	}
 	defer func() { _ = file.Close() }()
 	size, err := file.GetSize()
 	if err != nil {
-		return nil, owner, fmt.Errorf("read manifest: %w", err)
+		return nil, contents, fmt.Errorf("read manifest: %w", err)
 	}
 	data := make([]byte, size)
 	if _, err := io.ReadFull(io.NewSectionReader(file, 0, size), data); err != nil {
-		return nil, owner, fmt.Errorf("read manifest: %w", err)
+		return nil, contents, fmt.Errorf("read manifest: %w", err)
 	}
-	checkpoints, err := decodeFile(data, removals, &owner)
-	return checkpoints, owner, err
+	checkpoints, err := decodeFile(data, removals, &contents)
+	return checkpoints, contents, err
 }
 
 // Commit applies changes atomically and durably, and retains them. After an error that does not
@@ -167,13 +200,17 @@ func (manifest *Manifest) appendFrame(changes []*manifestpb.Change) error {
 	}
 	manifest.end = manifest.end.skipFrame(frame)
 	maps.Copy(manifest.segments, addedSegments)
-	// An empty frame, which the next commit overwrites, proves that this one was synced. Without it,
-	// later damage would pass for a torn write, and silently undo the commit. Only a power failure can
-	// lose it, and after that the node's replicas are unverified anyway.
+	manifest.writeSeal()
+	return nil
+}
+
+// writeSeal writes an empty frame, which the next commit overwrites. It proves that the last one was synced. Without it,
+// later damage would pass for a torn write, and silently undo the commit. Only a power failure can
+// lose it, and after that the node's replicas are unverified anyway.
+func (manifest *Manifest) writeSeal() {
 	if seal, err := encodeFrame(nil, manifest.end); err == nil {
 		_, _ = manifest.file.WriteAt(seal, manifest.end.offset) // The commit is durable, even on a full disk.
 	}
-	return nil
 }
 
 // recordFailure hides the cause from errors.Is, so that callers do not retry after ENOSPC.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,10 +93,10 @@ func TestOnlyAnUnsealedLastFrameMayBeTorn(t *testing.T) {
 	for offset := range int(manifest.end.offset) {
 		data := fileSystem.ReadFile(testPath)
 		data[offset] ^= 0x10
-		_, err := decodeFile(data, removalSet{}, &identity.Owner{})
+		_, err := decodeFile(data, removalSet{}, &fileContents{})
 		require.ErrorIs(t, err, table.ErrCorruption, "offset %d", offset)
 		if offset >= lastFrameOffset {
-			checkpoints, err := decodeFile(data[:manifest.end.offset], removalSet{}, &identity.Owner{})
+			checkpoints, err := decodeFile(data[:manifest.end.offset], removalSet{}, &fileContents{})
 			require.NoError(t, err)
 			require.Len(t, checkpoints, 1)
 			require.Equal(t, "first", string(checkpoints[0].Metadata))
@@ -115,7 +117,7 @@ func TestFrameOfAnEarlierFileIsNotApplied(t *testing.T) {
 	}
 	require.Len(t, contents[1], len(contents[0]))
 	copy(contents[1][frameOffset:], contents[0][frameOffset:])
-	_, err := decodeFile(contents[1], removalSet{}, &identity.Owner{})
+	_, err := decodeFile(contents[1], removalSet{}, &fileContents{})
 	require.ErrorIs(t, err, table.ErrCorruption)
 }
 
@@ -133,7 +135,7 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	frame[4]++
 	binary.LittleEndian.PutUint32(frame[28:], crc32.Checksum(frame[:28], checksumTable))
-	_, err = decodeFile(frame, removalSet{}, &identity.Owner{})
+	_, err = decodeFile(frame, removalSet{}, &fileContents{})
 	require.ErrorContains(t, err, "format version 3 is not supported")
 }
 
@@ -143,7 +145,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(frame)
 	f.Add(frame[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkpoints, _ := decodeFile(data, removalSet{}, &identity.Owner{})
+		checkpoints, _ := decodeFile(data, removalSet{}, &fileContents{})
 		// The payload decoder gets the input too, as if its checksum had matched.
 		if set := (checkpointSet{}); set.applyPayload(data, removalSet{}, new(segmentList), &identity.Owner{}) == nil {
 			checkpoints = append(checkpoints, set.listCheckpoints()...)
@@ -152,4 +154,51 @@ func FuzzDecode(f *testing.F) {
 			require.NotZero(t, checkpoint.ShardId)
 		}
 	})
+}
+
+func TestManifestWithoutRoomForARewriteIsContinued(t *testing.T) {
+	for name, tail := range map[string]string{"sealed": "", "torn": strings.Repeat("torn frame", 100)} {
+		t.Run(name, func(t *testing.T) {
+			manifest, fileSystem := openTestManifest(t)
+			first := makeReplacement(1, 10, "prepared value")
+			first.Checkpoint.MetadataSegments = []*manifestpb.MetadataSegment{{Data: []byte("dropped")}, {Data: []byte("kept")}}
+			second := makeReplacement(1, 20, "")
+			second.Checkpoint.MetadataSegments = first.Checkpoint.MetadataSegments[1:]
+			require.NoError(t, manifest.Commit(first))
+			require.NoError(t, manifest.Commit(second))
+			_, err := manifest.file.WriteAt([]byte(tail), manifest.end.offset)
+			require.NoError(t, err)
+			fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+				if operation == memfs.OperationWrite && strings.HasSuffix(path, temporaryFileName) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			manifest, checkpoints, err := Open(fileSystem, "/", identity.Ownership{})
+			require.NoError(t, err)
+			require.Zero(t, manifest.GetSupersededTimestamp(), "the file still has the first checkpoint")
+			third := makeReplacement(1, 30, "")
+			third.Checkpoint.MetadataSegments = []*manifestpb.MetadataSegment{checkpoints[0].MetadataSegments[0], {Data: []byte("added")}}
+			require.NoError(t, manifest.Commit(third))
+
+			fileSystem.Crash()
+			fileSystem.SetInjector(nil)
+			_, checkpoints, err = Open(fileSystem, "/", identity.Ownership{})
+			require.NoError(t, err)
+			require.EqualValues(t, 30, checkpoints[0].GcThreshold)
+			require.Equal(t, "kept", string(checkpoints[0].MetadataSegments[0].Data))
+			require.Equal(t, "added", string(checkpoints[0].MetadataSegments[1].Data))
+		})
+	}
+}
+
+func TestUpgradeRefusesAManifestOfAnotherNode(t *testing.T) {
+	manifest, fileSystem := openTestManifest(t)
+	change := makeReplacement(1, 10, "")
+	change.Checkpoint.ReplicaId = uint64(identity.MakeReplicaID(1, 7))
+	require.NoError(t, manifest.Commit(change))
+	_, _, err := Open(fileSystem, "/", identity.Ownership{Owner: identity.Owner{ClusterID: 1, NodeID: 8}})
+	require.ErrorContains(t, err, "it holds a replica of node 7, expected node 8")
+	_, _, err = Open(fileSystem, "/", identity.Ownership{Owner: identity.Owner{ClusterID: 1, NodeID: 7}})
+	require.NoError(t, err)
 }

@@ -37,6 +37,14 @@ func (stored segmentNumbers) encodeReferences(changes []*manifestpb.Change) (_ [
 // segmentList holds the segments of a file in order of number.
 type segmentList []*manifestpb.MetadataSegment
 
+func (list *segmentList) getNumbers() segmentNumbers {
+	numbers := segmentNumbers{}
+	for index, segment := range *list {
+		numbers[weak.Make(segment)] = uint64(index + 1)
+	}
+	return numbers
+}
+
 // resolveReferences reverses encodeReferences for the file's next checkpoint.
 func (list *segmentList) resolveReferences(checkpoint *manifestpb.Checkpoint) error {
 	for index, reference := range checkpoint.GetMetadataSegments() {

@@ -29,12 +29,8 @@ func TestNodeStartsWithAManifestLargerThanItsFreeSpace(t *testing.T) {
 	}))
 	cluster.requestCheckpoints()
 	full.kill()
-	err := cluster.tryStartNode(full)
-	if err != nil {
-		require.ErrorIs(t, err, syscall.ENOSPC)
-		require.ErrorContains(t, err, "rewrite manifest")
-	}
-	assert.NoError(knownbug.ExpectFailure(t, "full-disk-manifest-restart"), err)
+	cluster.startNode(full)
+	cluster.world.RunFor(time.Second)
 
 	full.kill()
 	require.NoError(t, full.fileSystem.Remove("/data/filler"))
