@@ -1,24 +1,37 @@
 # A file that was absent for one start erased the intact log
 
-State: partly fixed
+State: fixed
 
 A model tester of the disk fixes started a one-node cluster before one table, or one log segment, had been copied. The node removed the shard's log, or every later
-segment. The file's return did not bring back the writes and a purge.
+segment. The file's return did not bring back the writes and a purge. With five nodes, the same happened if the file was absent on all three holders of a write.
 
-**Cause.** Only the repair of a manifest asked whether a peer has a copy.
+**Cause.** A start discarded whatever depended on a missing file, and trusted the peers to have it.
 
-**Fix.** Every start that would discard log entries asks: after a gap or corruption, for a replica with an unreadable table, and for a log that continues no checkpoint.
-Without peers the node refuses, until the file is back or an operator creates `accept-data-loss`. A sole voter that finds corruption while it runs keeps its log.
-The scrub and `verify` do not count a learner as a peer.
+**Fix.** Without peers the node refuses, until the file is back or an operator creates `accept-data-loss`. A sole voter that finds corruption while it runs keeps its log.
+The scrub and `verify` do not count a learner as a peer. With peers, the start discards nothing, and the repair stays automatic:
 
-With peers, a replica that starts with an unreadable table keeps its log too. It goes when a leader's snapshot is complete, and outlasts the snapshot of a peer that is behind
-if it continues that. Keeping it also after corruption found at run time was tried and undone: with an old manifest, it turned the loss of one shard into that of the node.
+| Absent or incomplete | Kept | Until |
+|---|---|---|
+| A table, the manifest, or the first segments | The replica's log, and the tables that the manifest does not name | A leader's snapshot is complete. The log outlasts another peer's snapshot if it continues that. |
+| Any other segment | Every segment. The node copies the valid prefix to higher segment numbers, and more of it at a start that finds the file back. | Every replica of the node has caught up |
 
-**Still open.** If the manifest or a segment is absent on all three holders of a write at once, each trusts its peers and cuts its log. So does an absent table, if the other
-peers are behind the start of the log. That is beyond the two damaged disks of the fault model, and the shard waits for `recover`. Without its manifest, a log cannot be matched to
-a snapshot's history; refusing every such start would end the automatic repair.
+A kept log refuses the snapshot of a peer that does not lead and ends before the log starts. With two damaged disks and no leader, that alone would block the repair. So the refusal
+names the entry before the log, the peer commits it and takes a checkpoint, and a segment now retires only once the durable commit index covers it.
+A log needs no manifest to be matched to a snapshot: a term belongs to one epoch, so the snapshot's last index and term prove a common history.
 
-**Tests.** `TestSoleVoterLosesNothingIfAFileIsAbsentForOneStart`, `TestSoleVoterThatFindsCorruptionKeepsItsLog`, `TestScrubDoesNotCountALearnerAsAPeer`,
-`TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite`, whose case `MANIFEST` is expected to fail.
+A second corrupt manifest used to replace `MANIFEST.damaged`, the only record of the kept tables. It now gets a numbered name.
 
-**Cost.** One damaged file keeps a one-node cluster down, with all its shards, until an operator acts. The kept log of a corrupt replica delays erasure on its node. Not measured.
+**Failed attempts.** Refusing to start after a gap in the segment numbers failed 21 of 2,500 simulation seeds, which expect an automatic repair. Keeping the log also after
+corruption found at run time turned, with an old manifest, the loss of one shard into that of the node. The file `data-loss` now names the shards whose loss it has recorded, for the same reason.
+
+**Limits.** After a reboot, a missing last segment looks like an old copy of the disk. On a disk without room for a second copy of the log, a corrupt segment is still cut in place.
+Kept files give way to a leader's snapshot that does not fit.
+
+**Tests.** `TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite` (13 of its 16 cases failed), `TestTwoKeptLogsAreRepairedWithoutALeaderOrAnOperator`, `TestOrphanLogRecordsItsLossOnce`,
+`TestSetAsideSegmentsAreRemovedAfterTheRepair`, `TestSecondCorruptManifestKeepsTheFirst`, `TestSoleVoterLosesNothingIfAFileIsAbsentForOneStart`,
+`TestSoleVoterBehindItsWitnessServesAfterTheStepsThatItsErrorNames`, `TestSoleVoterThatFindsCorruptionKeepsItsLog` and `TestScrubDoesNotCountALearnerAsAPeer`.
+Five processes lost three of three writes without their manifests, and one of three without a segment. They now lose none.
+
+**Cost.** One damaged file keeps a one-node cluster down, with all its shards, until an operator acts. A start after a loss in the log copies it, and delays erasure until the node is repaired. Unreadable segments may hold any version, so they withdraw earlier erasures meanwhile, as a lost manifest does.
+If three nodes never get their files back and the other two are behind their logs, `recover` needs `accept-data-loss` on them first. The retirement of a segment can take one more sync.
+The log directory has `.start` files, and `data-loss` and the reply to a snapshot have new fields. No time was measured.

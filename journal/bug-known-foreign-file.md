@@ -10,9 +10,14 @@ The journal admitted it, and a model tester of the operator's tools reproduced i
 checksums, as the tester suggested, would have made the node delete the file as corrupt, and the error could not have named its owner. Once a node has written such files, it also refuses a manifest or
 a last segment without an owner, which covers a whole directory of 0.1.0. The directory cache had the same gap, and a foreign one made the node erase its replicas. It names its cluster too.
 
-**Still open.** A file of an earlier release names no owner, so one that was swapped in before the upgrade is adopted; nothing in it could tell. A table of 0.1.0 has no ID, so it can also be swapped
-for another one of 0.1.0 with the same number, until a compaction rewrites it. `tidemark verify` shows whether the replicas' rows differ.
+A manifest or segment of an earlier release names no owner, but each replica ID in it contains its node. The upgrade refuses one of another node ID.
 
-**Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade` and `TestCacheOfAnotherClusterRemovesNoReplica`. `TestUpgradeRefusesASegmentOfAnotherNode` is expected to fail.
+**The rest cannot be fixed.** It is a file of the same node ID in another cluster that was swapped in before the upgrade, or a table of 0.1.0 swapped for another with its number.
+No byte of such a file is derived from the cluster's ID, and no byte of such a table from its node or its manifest. So for each swapped file there is a history in which this node wrote the
+same bytes, and in which it must open them. A check of plausibility would catch some swaps, but only the peers can tell the two histories apart: `tidemark verify`, a step of the upgrade,
+shows whether the replicas' rows differ. A compaction gives the table an ID.
+
+**Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade`, `TestCacheOfAnotherClusterRemovesNoReplica`, `TestUpgradeRefusesASegmentOfAnotherNode`
+and `TestUpgradeRefusesAManifestOfAnotherNode`. `TestUpgradeAcceptsASegmentInOneClusterOnly` is expected to fail.
 
 **Cost.** Version 2 of the segment header has 12 more bytes. If the log is corrupt within the segments of an earlier release, [all of it counts as corrupt](bug-upgraded-log-corruption.md).

@@ -2,15 +2,16 @@ package lsm
 
 import (
 	"errors"
-	"io/fs"
+	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/manifest"
 )
 
-// damagedManifestName holds a corrupt manifest, or is empty for a missing one. While it exists, Open removes no table.
+// damagedManifestName holds the first corrupt manifest, or is empty for a missing or stale one. While it exists, Open removes no table.
 const damagedManifestName = manifest.FileName + ".damaged"
 
 // keptFiles are the files of a lost manifest. They may hold any version, so they hold back every watermark.
@@ -27,15 +28,16 @@ func KeepFiles(options Options) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(options.Directory, damagedManifestName)
-	if slices.Contains(names, manifest.FileName) {
-		err = options.FS.Rename(filepath.Join(options.Directory, manifest.FileName), path)
-	} else if !slices.Contains(names, damagedManifestName) {
-		file, createErr := options.FS.Create(path)
-		if createErr != nil {
-			return createErr
+	path := filepath.Join(options.Directory, manifest.FileName)
+	switch hasManifest, hasKeptFiles := slices.Contains(names, manifest.FileName), slices.Contains(names, damagedManifestName); {
+	case hasManifest:
+		keptName := damagedManifestName
+		for number := 2; slices.Contains(names, keptName); number++ {
+			keptName = fmt.Sprintf("%s.%d", damagedManifestName, number)
 		}
-		err = errors.Join(file.Sync(), file.Close())
+		err = options.FS.Rename(path, filepath.Join(options.Directory, keptName))
+	case !hasKeptFiles:
+		err = createKeptFilesMarker(options)
 	}
 	if err != nil {
 		return err
@@ -43,7 +45,28 @@ func KeepFiles(options Options) error {
 	return options.FS.SyncDirectory(options.Directory)
 }
 
-// pinKeptFiles runs in Open, before any removal.
+func createKeptFilesMarker(options Options) error {
+	file, err := options.FS.Create(filepath.Join(options.Directory, damagedManifestName))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// KeepObsoleteFiles replaces RemoveObsoleteFiles if the manifest may be stale. The tables that it does not name stay until RemoveKeptFiles.
+func (engine *Engine) KeepObsoleteFiles() error {
+	if engine.HasKeptFiles() || len(engine.files.listObsoleteFiles(engine.manifest)) == 0 {
+		return nil
+	}
+	if err := createKeptFilesMarker(engine.options); err != nil {
+		return err
+	}
+	engine.kept.isPresent.Store(true)
+	engine.pinKeptFiles()
+	return engine.syncDirectory()
+}
+
+// pinKeptFiles runs before any removal.
 func (engine *Engine) pinKeptFiles() {
 	if !engine.HasKeptFiles() {
 		return
@@ -66,10 +89,22 @@ func (engine *Engine) RemoveKeptFiles() error {
 	if err := engine.removeObsoleteFilesLocked(); err != nil {
 		return err
 	}
-	if err := engine.options.FS.Remove(filepath.Join(engine.options.Directory, damagedManifestName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := engine.options.FS.List(engine.options.Directory)
+	if err != nil {
 		return err
 	}
-	if err := engine.syncDirectory(); err != nil {
+	for _, name := range slices.Backward(names) { // The first name holds back the watermarks, so it goes last.
+		if !strings.HasPrefix(name, damagedManifestName) {
+			continue
+		}
+		if err := engine.options.FS.Remove(filepath.Join(engine.options.Directory, name)); err != nil {
+			return err
+		}
+		if err := engine.syncDirectory(); err != nil {
+			return err
+		}
+	}
+	if err := engine.syncDirectory(); err != nil { // An earlier call may have failed after its last removal.
 		return err
 	}
 	engine.kept.isPresent.Store(false)

@@ -25,6 +25,8 @@ type Group struct {
 	key                      GroupKey
 	state                    HardState
 	isOpened, hasLostEntries bool
+	// isKept is set from KeepGroup until OpenGroup.
+	isKept bool
 	// slots[i] is the entry at baseIndex+1+i. The entry at baseIndex had baseTerm.
 	baseIndex, baseTerm uint64
 	slots               []slot
@@ -163,6 +165,17 @@ func (group *Group) Truncate(index uint64) {
 	group.log.retireSegments()
 }
 
+// CommitAndTruncate is Truncate, but keeps the segments until the durable commit index reaches index. A log whose
+// checkpoint is lost then still proves that the entry before its first is committed.
+func (group *Group) CommitAndTruncate(index uint64) {
+	if state := group.state; state.Commit < index && index > group.baseIndex && len(group.slots) > 0 {
+		state.Commit = min(index, group.GetLastIndex())
+		group.Append(nil, state, 0)
+		group.log.getSegment(group.slots[0].segment).releaseSequence = group.log.lastSequence
+	}
+	group.Truncate(index)
+}
+
 // Rewrite appends the group's entries again, so that they stop pinning their segments. They keep
 // the lowest timestamp of those segments.
 func (group *Group) Rewrite() {
@@ -190,6 +203,12 @@ func (group *Group) Remove() {
 		group.log.retireSegments()
 	}
 }
+
+// GetKey returns the replica that the group belongs to.
+func (group *Group) GetKey() GroupKey { return group.key }
+
+// GetBaseIndex returns the index that precedes the first entry.
+func (group *Group) GetBaseIndex() uint64 { return group.baseIndex }
 
 // GetHardState returns the state of the last Append, durable or not.
 func (group *Group) GetHardState() HardState { return group.state }

@@ -45,6 +45,8 @@ type Options struct {
 	// OnDataLoss, if not nil, runs in Open when synced batches are known to be missing, before any
 	// file changes. Its error fails Open.
 	OnDataLoss func(cause error) error
+	// IsRestorable reports whether a replica may still lack entries of a log that was set aside. It is required with OnDataLoss.
+	IsRestorable func(GroupKey) bool
 }
 
 // GroupKey identifies one replica's log.
@@ -98,6 +100,9 @@ type Log struct {
 	// Segments numbered up to eraseThrough are removed instead of recycled, and spares likewise.
 	eraseThrough uint64
 	isRetiring   bool
+	// setAsideNames are the files of the earlier generations.
+	setAsideNames     []string
+	setAsideTimestamp hlc.Timestamp
 
 	// batches are not yet durable. The first is being written if isWriting is set.
 	batches           []*batch
@@ -130,7 +135,7 @@ type Log struct {
 // Call it at startup, for a new replica, and again after installing a snapshot.
 func (log *Log) OpenGroup(key GroupKey, checkpointIndex, checkpointTerm uint64) *Group {
 	group := log.getOrCreateGroup(key)
-	group.isOpened = true
+	group.isOpened, group.isKept = true, false
 	record := Record{Key: key, State: group.state, PreviousIndex: checkpointIndex, PreviousTerm: checkpointTerm}
 	if record.State.Term < checkpointTerm {
 		record.State.Term, record.State.Vote = checkpointTerm, 0
@@ -160,24 +165,20 @@ func (log *Log) getOrCreateGroup(key GroupKey) *Group {
 	return group
 }
 
-// FindUnusableGroup returns the first group that is not yet open, and for which isUsable returns false.
-// baseIndex precedes the group's first entry. It changes nothing.
-func (log *Log) FindUnusableGroup(isUsable func(key GroupKey, baseIndex uint64) bool) (_ GroupKey, isFound bool) {
-	for _, group := range log.groups {
-		if !group.isOpened && !group.isReservation() && !isUsable(group.key, group.baseIndex) {
-			return group.key, true
-		}
-	}
-	return GroupKey{}, false
+// ListUnopenedGroups returns the recovered groups that FinishRecovery would remove, without the reservations.
+func (log *Log) ListUnopenedGroups() []*Group {
+	return slices.DeleteFunc(slices.Clone(log.groups), func(group *Group) bool { return group.isOpened || group.isReservation() })
 }
 
-// KeepGroup exempts the group with key from FinishRecovery, and returns it, or nil if there is none.
-func (log *Log) KeepGroup(key GroupKey) *Group {
-	group := log.groupsByKey[key]
-	if group != nil {
-		group.isOpened = true
+// KeepGroup exempts group from FinishRecovery, although no replica uses it.
+func (log *Log) KeepGroup(group *Group) { group.isOpened, group.isKept = true, true }
+
+// FindKeptGroup returns the group with key if KeepGroup has kept it and OpenGroup has not opened it since, or nil.
+func (log *Log) FindKeptGroup(key GroupKey) *Group {
+	if group := log.groupsByKey[key]; group != nil && group.isKept {
+		return group
 	}
-	return group
+	return nil
 }
 
 // FinishRecovery removes the groups that were not opened, and returns the keys of those that are no reservations.

@@ -21,14 +21,17 @@ func installUnownedSegment(t *testing.T) (*harness, func(node identity.NodeID, i
 	harness := newHarness(t, 1)
 	installFile(t, harness.disk, testDirectory+"/"+goldenName, data)
 	return harness, func(node identity.NodeID, isRequired bool) error {
-		process := harness.world.StartProcess()
-		defer process.Kill()
-		_, err := Open(Options{
-			FS: harness.disk, Directory: testDirectory, Loop: process, Executor: process, Random: harness.world.NewRandom(),
-			Ownership: identity.Ownership{Owner: identity.Owner{ClusterID: 7, NodeID: node}, IsRequired: isRequired},
-		})
-		return err
+		return harness.openAs(identity.Ownership{Owner: identity.Owner{ClusterID: 7, NodeID: node}, IsRequired: isRequired})
 	}
+}
+
+func (harness *harness) openAs(ownership identity.Ownership) error {
+	process := harness.world.StartProcess()
+	defer process.Kill()
+	_, err := Open(Options{
+		FS: harness.disk, Directory: testDirectory, Loop: process, Executor: process, Random: harness.world.NewRandom(), Ownership: ownership,
+	})
+	return err
 }
 
 func TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade(t *testing.T) {
@@ -40,7 +43,21 @@ func TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade(t *testing.T) {
 
 func TestUpgradeRefusesASegmentOfAnotherNode(t *testing.T) {
 	_, openLog := installUnownedSegment(t)
-	assert.Error(knownbug.ExpectFailure(t, "known-foreign-file"), openLog(8, false))
+	require.ErrorContains(t, openLog(8, false), "it holds a replica of node 7, expected node 8")
+	require.NoError(t, openLog(7, false), "the refusal has changed the log")
+}
+
+// No byte of the segment depends on its cluster, so node 7 of two clusters cannot tell whose it is.
+func TestUpgradeAcceptsASegmentInOneClusterOnly(t *testing.T) {
+	acceptedCount := 0
+	for _, clusterID := range []identity.ClusterID{7, 8} {
+		harness, _ := installUnownedSegment(t)
+		if harness.openAs(identity.Ownership{Owner: identity.Owner{ClusterID: clusterID, NodeID: 7}}) == nil {
+			acceptedCount++
+		}
+	}
+	require.Positive(t, acceptedCount)
+	assert.Equal(knownbug.ExpectFailure(t, "known-foreign-file"), 1, acceptedCount)
 }
 
 func TestWitnessOfAnotherBootIsEmpty(t *testing.T) {

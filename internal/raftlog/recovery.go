@@ -13,8 +13,11 @@ import (
 // maxSegmentBytes keeps offsets within 32 bits.
 const maxSegmentBytes = 1 << 30
 
+// errRefusedSegment matches the error for a segment that may not be this node's.
+var errRefusedSegment = errors.New("refuse")
+
 // Open recovers the log in options.Directory, or creates it. It blocks on I/O. After corruption
-// it keeps the valid prefix and reports the damage in GetStats.
+// it continues with the valid prefix, and reports the damage in GetStats.
 func Open(options Options) (*Log, error) {
 	options.SegmentBytes = min(cmp.Or(options.SegmentBytes, DefaultSegmentBytes), maxSegmentBytes)
 	options.CacheBytes = cmp.Or(options.CacheBytes, DefaultCacheBytes)
@@ -30,12 +33,14 @@ func (log *Log) recoverFiles() error {
 	if err := log.options.FS.MakeDirectory(log.options.Directory); err != nil {
 		return err
 	}
-	summary, err := Scan(log.options.FS, log.options.Directory, log.replayRecord)
+	names, err := log.options.FS.List(log.options.Directory)
 	if err != nil {
 		return err
 	}
-	log.dropUnprovenPrefix(summary)
-	if err := log.checkOwners(summary); err != nil {
+	generations := splitGenerations(names)
+	live := generations[len(generations)-1]
+	summary, err := log.replayGeneration(live)
+	if err != nil {
 		return err
 	}
 	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
@@ -43,12 +48,19 @@ func (log *Log) recoverFiles() error {
 		if err := log.options.OnDataLoss(cause); err != nil {
 			return err
 		}
+		if log.shouldSetAside(live, summary) {
+			if live, err = log.startGeneration(live); err != nil {
+				return err
+			}
+			log.clearReplay()
+			generations, summary = append(generations, live), &Summary{obsoleteNames: live.names}
+		}
 	}
 	log.checkWitness(summary)
 	if err := log.removeObsoleteFiles(summary.obsoleteNames); err != nil {
 		return err
 	}
-	nextNumber := uint64(1)
+	nextNumber := max(live.firstNumber, 1)
 	for index, recovered := range summary.Segments {
 		if err := log.adoptSegment(recovered, index == len(summary.Segments)-1); err != nil {
 			return err
@@ -60,13 +72,32 @@ func (log *Log) recoverFiles() error {
 	if len(summary.Segments) == 0 && log.options.Witness != nil { // The witness then reveals a return of the replaced log.
 		_, log.lastSequence = log.options.Witness.Load()
 	}
-	first := log.startSegment(nextNumber, nil)
-	log.padBatch(first)
-	if _, err := log.writeBatch(first); err != nil {
+	log.startSegment(nextNumber, nil)
+	if err := log.writeBatchesDurably(); err != nil {
 		return err
 	}
-	log.markDurable(first)
-	return nil
+	return log.restoreGenerations(generations[:len(generations)-1])
+}
+
+// replayGeneration reads the valid prefix of replayed into the log's groups, and checks its owner. It changes no file.
+func (log *Log) replayGeneration(replayed generation) (*Summary, error) {
+	replicaErrors := map[uint64]error{} // By segment number.
+	summary, err := scanGeneration(log.options.FS, log.options.Directory, replayed, func(segmentNumber uint64, record *Record) {
+		if err := log.options.Ownership.CheckReplica(record.Key.ReplicaID); err != nil {
+			replicaErrors[segmentNumber] = err
+		}
+		log.replayRecord(segmentNumber, record)
+	})
+	if err != nil {
+		return nil, err
+	}
+	log.dropUnprovenPrefix(summary)
+	return summary, log.checkOwners(summary, replicaErrors)
+}
+
+func (log *Log) clearReplay() {
+	log.segments, log.groups, log.replayedRemovals = nil, nil, nil
+	clear(log.groupsByKey)
 }
 
 func (log *Log) replayRecord(segmentNumber uint64, record *Record) {
@@ -113,18 +144,19 @@ func (log *Log) dropUnprovenPrefix(summary *Summary) {
 	for _, segment := range summary.Segments {
 		summary.obsoleteNames = append(summary.obsoleteNames, formatFileName(segment.Number, segmentSuffix))
 	}
-	summary.Segments, log.segments, log.groups, log.replayedRemovals = nil, nil, nil, nil
-	clear(log.groupsByKey)
+	summary.Segments = nil
+	log.clearReplay()
 }
 
 // checkOwners refuses a segment of another node. Segments of an earlier release can only precede those that name the owner.
-func (log *Log) checkOwners(summary *Summary) error {
+// replicaErrors has the results of Ownership.CheckReplica for their records.
+func (log *Log) checkOwners(summary *Summary, replicaErrors map[uint64]error) error {
 	hasOwnedSegment := false
 	for index, segment := range summary.Segments {
 		ownership := log.options.Ownership
 		ownership.IsRequired = hasOwnedSegment || ownership.IsRequired && index == len(summary.Segments)-1
-		if err := ownership.CheckOwner(segment.Owner); err != nil {
-			return fmt.Errorf("refuse %s: %w; restore the node's own segments, or replace the volume", formatFileName(segment.Number, segmentSuffix), err)
+		if err := cmp.Or(ownership.CheckOwner(segment.Owner), replicaErrors[segment.Number]); err != nil {
+			return fmt.Errorf("%w %s: %w; restore the node's own segments, or replace the volume", errRefusedSegment, formatFileName(segment.Number, segmentSuffix), err)
 		}
 		hasOwnedSegment = segment.Owner != identity.Owner{}
 	}

@@ -44,15 +44,20 @@ func (summary *Summary) getLastSequence() uint64 {
 
 // Scan reads the log in directory without changing it, and calls visit for each record of its
 // valid prefix. The record and its data are valid only during the call. The error reports failed
-// I/O or an unsupported format; damage is reported in the Summary.
+// I/O or an unsupported format; damage is reported in the Summary. It ignores the segments that are set aside.
 func Scan(fileSystem env.FS, directory string, visit func(segmentNumber uint64, record *Record)) (*Summary, error) {
 	names, err := fileSystem.List(directory)
 	if err != nil {
 		return nil, err
 	}
+	generations := splitGenerations(names)
+	return scanGeneration(fileSystem, directory, generations[len(generations)-1], visit)
+}
+
+func scanGeneration(fileSystem env.FS, directory string, scanned generation, visit func(uint64, *Record)) (_ *Summary, err error) {
 	summary := &Summary{}
 	var data []byte
-	for _, name := range names {
+	for _, name := range scanned.names {
 		number, isSegment := parseFileName(name, segmentSuffix)
 		if _, isSpare := parseFileName(name, spareSuffix); isSpare || isSegment && summary.Corruption != nil {
 			summary.obsoleteNames = append(summary.obsoleteNames, name)

@@ -42,6 +42,17 @@ func (replica *Replica) RequestCheckpoint() {
 	}
 }
 
+// AdvanceCheckpoint prepares a snapshot for a peer that needs the entry at index. committedTerm is zero unless the peer
+// knows that entry to be committed. Call it until the checkpoint includes the entry.
+func (replica *Replica) AdvanceCheckpoint(index, committedTerm uint64) {
+	if committedTerm != 0 && !replica.HasLeader() {
+		replica.commitMatchingLog(index, committedTerm)
+	}
+	if replica.state.AppliedIndex >= index && replica.GetCheckpointState().AppliedIndex < index {
+		replica.RequestCheckpoint()
+	}
+}
+
 // FlushBeforeSplit checkpoints the shard's replicas until the leader's write buffer holds at most
 // maxBufferBytes, and then calls done. The shard serves meanwhile, but not while a split flushes the rest.
 func (replica *Replica) FlushBeforeSplit(maxBufferBytes int64, done func()) {

@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store/storepb"
 )
@@ -34,6 +35,8 @@ type lossRecord struct {
 	// unsavedShards are the learners in completeShards that the file lacks. They count as affected.
 	unsavedShards       map[identity.ShardID]bool
 	isChanged, isSaving bool
+	// orphanShardIDs have a log but no checkpoint, because of a loss that is recorded already.
+	orphanShardIDs []uint64
 	// waiters run when the current contents are durable.
 	waiters []func()
 }
@@ -50,6 +53,7 @@ func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) erro
 	if !record.hasLoss || errors.Is(err, statefile.ErrDamaged) {
 		return nil
 	}
+	record.orphanShardIDs = contents.OrphanShardIds
 	for index, id := range contents.CompleteShardIds {
 		span := emptySpan
 		if index < len(contents.CompleteSpans) {
@@ -100,6 +104,7 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 		return
 	}
 	record.completeShards[id], record.isChanged = descriptor.GetKeySpan(), true
+	record.orphanShardIDs = slices.DeleteFunc(record.orphanShardIDs, func(orphanID uint64) bool { return orphanID == uint64(id) })
 	if !descriptor.FindReplica(store.options.NodeID).IsVoter() {
 		record.unsavedShards[id] = true
 		record.waiters = append(record.waiters, func() { delete(record.unsavedShards, id) })
@@ -110,7 +115,7 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 // takeContents returns the message to save.
 func (record *lossRecord) takeContents() *storepb.DataLoss {
 	record.isChanged = false
-	contents := &storepb.DataLoss{}
+	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs)}
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
 		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
@@ -125,6 +130,22 @@ func (store *Store) recordNodeLoss(cause error) error {
 	store.loss.hasLoss = true
 	clear(store.loss.completeShards)
 	return store.loss.file.WriteMessage(store.loss.takeContents())
+}
+
+// recordOrphanLogs calls recordNodeLoss for the logs whose shard the manifest lacks, unless an earlier start has done so.
+func (store *Store) recordOrphanLogs(groups []*raftlog.Group) error {
+	record, isNewLoss := &store.loss, false
+	var orphanShardIDs []uint64
+	for _, group := range groups {
+		if id := group.GetKey().ShardID; store.shardsByID[id] == nil {
+			isNewLoss = isNewLoss || !slices.Contains(record.orphanShardIDs, uint64(id))
+			orphanShardIDs = append(orphanShardIDs, uint64(id))
+		}
+	}
+	if record.orphanShardIDs = orphanShardIDs; !isNewLoss {
+		return nil
+	}
+	return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
 }
 
 // markShardLoss marks one shard in memory, and every span without a local replica: the disk may be

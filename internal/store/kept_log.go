@@ -2,29 +2,67 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/store/storepb"
 )
 
-// keptLog is the log of a corrupt replica. It may hold the last copy of a write, and a restart may find the tables readable again.
+// keptLog is a log that continues no usable checkpoint. It may hold the last copy of a write, and the file that it
+// depends on may return. It is an orphan if the manifest lacks its shard.
 type keptLog struct {
 	*raftlog.Group
+	// checkpoint is nil for an orphan.
 	checkpoint *shard.State
 }
 
-// isReplacedBy reports whether the log must go before snapshot is installed. A leader has every committed entry. The
-// snapshot of another peer may be behind, so the log stays if it continues that snapshot within one history.
+// findKeptLog returns the kept log of the replica that snapshot is for, or nil.
+func (store *Store) findKeptLog(snapshot *incomingSnapshot) *keptLog {
+	if local := store.shardsByID[snapshot.spec.ShardID]; local != nil {
+		return local.keptLog
+	}
+	if group := store.log.FindKeptGroup(makeGroupKey(snapshot.spec)); group != nil {
+		return &keptLog{Group: group}
+	}
+	return nil
+}
+
+// checkSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed
+// entry, or has a later term, which shows that the log was given up. It accepts a nil log.
+func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
+	if kept == nil || snapshot.isFromLeader {
+		return nil
+	}
+	baseIndex, commitIndex := kept.GetBaseIndex(), kept.GetHardState().Commit
+	baseTerm := kept.GetTerm(baseIndex)
+	isEmptyOrphan := kept.checkpoint == nil && kept.GetLastIndex() == baseIndex // Its tables are kept in any case.
+	if snapshot.state.AppliedIndex >= baseIndex || snapshot.state.AppliedTerm > baseTerm || isEmptyOrphan {
+		return nil
+	}
+	reply := makeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", snapshot.state.AppliedIndex, baseIndex)
+	reply.RequiredIndex = baseIndex
+	if commitIndex >= baseIndex || kept.checkpoint != nil && kept.checkpoint.AppliedIndex >= baseIndex {
+		reply.CommittedTerm = baseTerm
+	}
+	return reply
+}
+
+// isReplacedBy reports whether the log must go before snapshot is installed. The snapshot of a peer that does not lead may be
+// behind, so the log stays if it has the snapshot's last entry. A term belongs to one epoch, so the two then share their history.
 func (kept *keptLog) isReplacedBy(snapshot *incomingSnapshot) bool {
-	state := snapshot.state
-	return snapshot.isFromLeader || state.Descriptor.GetEpoch() != kept.checkpoint.Descriptor.GetEpoch() ||
-		kept.GetTerm(state.AppliedIndex) != state.AppliedTerm
+	return kept != nil && (snapshot.isFromLeader || kept.GetTerm(snapshot.state.AppliedIndex) != snapshot.state.AppliedTerm)
 }
 
 // removeKeptLog calls done once the removal is durable. A crash must not join a snapshot with a log that a recovery gave up.
-func (store *Store) removeKeptLog(local *localShard, done func()) {
-	local.keptLog.Remove()
+func (store *Store) removeKeptLog(kept *keptLog, done func()) {
+	kept.Remove()
+	local := store.shardsByID[kept.GetKey().ShardID]
+	if local == nil {
+		store.log.Sync(done)
+		return
+	}
 	local.keptLog, local.isBusy = nil, true
 	store.log.Sync(func() {
 		local.isBusy = false
@@ -32,23 +70,62 @@ func (store *Store) removeKeptLog(local *localShard, done func()) {
 	})
 }
 
-// keepCorruptLogs keeps the logs of the corrupt shards in recovered. A node without peers keeps none,
-// because it gets here only if an operator has accepted their loss.
-func (store *Store) keepCorruptLogs(recovered []lsm.Recovered) error {
-	for _, found := range recovered {
-		if found.Err == nil {
+// keepUnusableLogs keeps the logs in unusable, and the tables that a stale manifest does not name, unless an operator has
+// accepted their loss. It returns the machines that can start: one whose log has a gap waits for a snapshot instead.
+func (store *Store) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.Recovered, machines []*shard.Machine) ([]*shard.Machine, error) {
+	if isAccepted, err := store.options.isLossAccepted(); isAccepted || err != nil {
+		return machines, err
+	}
+	isManifestStale := false
+	for _, group := range unusable {
+		key := group.GetKey()
+		index := slices.IndexFunc(recovered, func(found lsm.Recovered) bool { return found.ShardID == key.ShardID })
+		if index < 0 {
+			store.log.KeepGroup(group)
+			store.orphanLogKeys, isManifestStale = append(store.orphanLogKeys, key), true
 			continue
 		}
-		if hasPeers, err := store.options.HasPeers(); err != nil || !hasPeers {
-			return err
+		found := recovered[index]
+		// The prefix of a damaged log can start after an entry that was never committed, which no snapshot would reach.
+		if found.ReplicaID != key.ReplicaID || found.Err == nil && (store.log.GetStats().Corruption != nil || store.log.HasSetAsideFiles()) {
+			continue
 		}
 		checkpoint, err := shard.ReadCheckpointState(found.Metadata)
 		if err != nil {
-			return fmt.Errorf("open shard %d: %w", found.ShardID, err)
+			return nil, fmt.Errorf("open shard %d: %w", found.ShardID, err)
 		}
-		if group := store.log.KeepGroup(raftlog.GroupKey{ShardID: found.ShardID, ReplicaID: found.ReplicaID}); group != nil {
-			store.shardsByID[found.ShardID].keptLog = &keptLog{group, checkpoint}
+		if found.Err == nil {
+			found.Tree.Close()
+			machines = slices.DeleteFunc(machines, func(machine *shard.Machine) bool { return machine.GetTree() == found.Tree })
+			store.reserveCorruptShard(found, store.describeUnusableLog(key))
 		}
+		store.log.KeepGroup(group)
+		store.shardsByID[key.ShardID].keptLog = &keptLog{group, checkpoint}
+		isManifestStale = isManifestStale || checkpoint.AppliedIndex < group.GetBaseIndex()
 	}
-	return nil
+	if isManifestStale {
+		return machines, store.engine.KeepObsoleteFiles()
+	}
+	return machines, nil
+}
+
+// removeOrphanLogs removes the orphans whose replica has left its shard, and the rest once the node lacks no replica.
+func (store *Store) removeOrphanLogs() {
+	if len(store.orphanLogKeys) == 0 {
+		return
+	}
+	hasEveryReplica := store.hasEveryReplica()
+	store.orphanLogKeys = slices.DeleteFunc(store.orphanLogKeys, func(key raftlog.GroupKey) bool {
+		group, local := store.log.FindKeptGroup(key), store.shardsByID[key.ShardID]
+		switch {
+		case group == nil:
+		case local != nil && local.replicaID == key.ReplicaID: // A snapshot is being installed.
+			return false
+		case local != nil, hasEveryReplica, store.isRemoved(key.ShardID, key.ReplicaID):
+			group.Remove()
+		default:
+			return false
+		}
+		return true
+	})
 }

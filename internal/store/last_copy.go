@@ -17,11 +17,19 @@ import (
 
 // A repair discards intact data that depends on a missing or corrupt file. That data may be the last copy.
 
-// acceptanceFileName is the file with which an operator lets one start discard data that no peer is known to have.
+// acceptanceFileName is the file with which an operator lets one start discard data that may be the last copy.
 const acceptanceFileName = "accept-data-loss"
 
 func (options *Options) getAcceptancePath() string {
 	return filepath.Join(options.DataDirectory, acceptanceFileName)
+}
+
+func (options *Options) isLossAccepted() (bool, error) {
+	_, err := getFileSize(options.FS, options.getAcceptancePath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // checkDiscard returns an error that wraps cause, unless Open may discard the data that cause makes unusable.
@@ -30,12 +38,12 @@ func (options *Options) checkDiscard(cause error) error {
 	if hasPeers && err == nil {
 		return nil
 	}
-	if _, fileErr := getFileSize(options.FS, options.getAcceptancePath()); !errors.Is(fileErr, fs.ErrNotExist) {
+	if isAccepted, fileErr := options.isLossAccepted(); isAccepted || fileErr != nil {
 		return fileErr
 	}
 	return errors.Join(fmt.Errorf("%w; node %d keeps its files, because it knows no peer to copy one of its shards from. "+
 		"Restore the missing or damaged file and start again. To give up the data that depends on it, create the empty file %s. "+
-		"That repairs nothing: unless a peer has a copy, a shard that lacks a table or the manifest stays unavailable, even after `tidemark recover`",
+		"The shards then wait for `tidemark recover`. Unless a peer has a copy, one that lacks a table or the manifest stays unavailable even then",
 		cause, options.NodeID, options.getAcceptancePath()), err)
 }
 
@@ -49,8 +57,7 @@ func (options *Options) removeAcceptanceFile() error {
 	return options.FS.SyncDirectory(options.DataDirectory)
 }
 
-// recordLogLoss is raftlog.Options.OnDataLoss. After corruption, the log discards every later batch.
-// After a missing last segment, it reuses that segment's number, so the file could not be restored.
+// recordLogLoss is raftlog.Options.OnDataLoss.
 func (store *Store) recordLogLoss(cause error) error {
 	if err := store.options.checkDiscard(cause); err != nil {
 		return err
@@ -58,25 +65,30 @@ func (store *Store) recordLogLoss(cause error) error {
 	return store.recordNodeLoss(cause)
 }
 
-// checkUnusableLogs calls checkDiscard if the log has a group that continues none of machines.
-func (store *Store) checkUnusableLogs(machines []*shard.Machine) error {
+// listUnusableLogs returns the groups of the log that continue none of machines, without those of removed replicas.
+func (store *Store) listUnusableLogs(machines []*shard.Machine) []*raftlog.Group {
 	appliedIndexes := map[raftlog.GroupKey]uint64{}
 	for _, machine := range machines {
-		state := machine.GetState()
-		key := raftlog.GroupKey{ShardID: state.Descriptor.GetShardID(), ReplicaID: state.Descriptor.FindReplica(store.options.NodeID).GetReplicaID()}
-		appliedIndexes[key] = state.AppliedIndex
+		appliedIndexes[store.getGroupKey(machine)] = machine.GetState().AppliedIndex
 	}
-	key, isFound := store.log.FindUnusableGroup(func(key raftlog.GroupKey, baseIndex uint64) bool {
+	return slices.DeleteFunc(store.log.ListUnopenedGroups(), func(group *raftlog.Group) bool {
+		key := group.GetKey()
 		appliedIndex, hasMachine := appliedIndexes[key]
-		return hasMachine && appliedIndex >= baseIndex || store.engine.IsRemoved(key.ShardID, key.ReplicaID)
+		return hasMachine && appliedIndex >= group.GetBaseIndex() || store.engine.IsRemoved(key.ShardID, key.ReplicaID)
 	})
-	if !isFound {
-		return nil
-	}
+}
+
+func (store *Store) getGroupKey(machine *shard.Machine) raftlog.GroupKey {
+	descriptor := machine.GetState().Descriptor
+	return raftlog.GroupKey{ShardID: descriptor.GetShardID(), ReplicaID: descriptor.FindReplica(store.options.NodeID).GetReplicaID()}
+}
+
+// describeUnusableLog returns why the group with key continues no machine.
+func (store *Store) describeUnusableLog(key raftlog.GroupKey) error {
 	if local := store.shardsByID[key.ShardID]; local != nil {
-		return store.options.checkDiscard(local.corruption)
+		return local.corruption
 	}
-	return store.options.checkDiscard(fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is truncated or an old copy", key.ShardID))
+	return fmt.Errorf("the log of shard %d continues no checkpoint: a log segment is missing, or the manifest is truncated or an old copy", key.ShardID)
 }
 
 // hasEveryReplica reports whether every shard is known, and this node's replica of each has caught up.
@@ -93,15 +105,23 @@ func (store *Store) hasEveryReplica() bool {
 	})
 }
 
-// removeKeptFiles removes the tables of a lost manifest, once they are replaced or leave no room for a leader's snapshot.
+func (store *Store) hasKeptFiles() bool {
+	return store.engine.HasKeptFiles() || store.log.HasSetAsideFiles()
+}
+
+// removeKeptFiles removes the tables of a lost manifest and the segments that are set aside, once they are replaced
+// or leave no room for a leader's snapshot.
 func (store *Store) removeKeptFiles() {
-	if !store.engine.HasKeptFiles() || store.maintenance.isRemovingKeptFiles {
+	if !store.hasKeptFiles() || store.maintenance.isRemovingKeptFiles {
 		return
 	}
 	store.maintenance.isRemovingKeptFiles = true
-	store.runTask(env.TaskFlush, store.engine.RemoveKeptFiles, func(err error) {
+	removeSegments, finishRemoval := store.log.PlanSetAsideRemoval()
+	store.runTask(env.TaskFlush, func() error { return errors.Join(store.engine.RemoveKeptFiles(), removeSegments()) }, func(err error) {
 		if store.maintenance.isRemovingKeptFiles = false; err != nil {
-			store.options.Logger.Error("cannot remove the tables of a lost manifest", "error", err)
+			store.options.Logger.Error("cannot remove the files that were kept after a loss", "error", err)
+			return
 		}
+		finishRemoval()
 	})
 }

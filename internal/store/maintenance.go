@@ -76,7 +76,8 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	store.measureGarbage()
 	store.startScrub(now)
 	store.requestRepairs()
-	if store.engine.HasKeptFiles() && store.hasEveryReplica() {
+	store.removeOrphanLogs()
+	if store.hasKeptFiles() && store.hasEveryReplica() {
 		store.removeKeptFiles()
 	}
 	store.startSnapshots()
@@ -217,6 +218,8 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 		case mayRewrite && local != nil && local.keptLog != nil && !local.isBusy:
 			local.keptLog.Truncate(local.keptLog.checkpoint.AppliedIndex)
 			rewriteGroup(local.keptLog.Group)
+		case mayRewrite && local == nil && store.log.FindKeptGroup(pin.Key) != nil:
+			rewriteGroup(store.log.FindKeptGroup(pin.Key))
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
 		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
@@ -227,11 +230,11 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 				}
 			} else if mayRewrite && checkpointIndex == commitIndex {
 				// A shard without a quorum would otherwise pin the segment for as long as others write.
-				group.Truncate(checkpointIndex)
+				group.CommitAndTruncate(checkpointIndex)
 				rewriteGroup(group)
 			}
 		case !waitsForFollowers || pinning.GetReplicatedIndex() >= pin.LastIndex:
-			pinning.GetLogGroup().Truncate(pin.LastIndex)
+			pinning.GetLogGroup().CommitAndTruncate(pin.LastIndex)
 		}
 	}
 }

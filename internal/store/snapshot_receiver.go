@@ -153,6 +153,9 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		local.replica.GetStatus().CommitIndex >= snapshot.state.AppliedIndex {
 		return &storepb.SnapshotReply{IsComplete: true}
 	}
+	if reply := store.findKeptLog(snapshot).checkSnapshot(snapshot); reply != nil {
+		return reply
+	}
 	// The other replica has yet to apply a split, or to learn of its removal.
 	if other := store.findOverlap(snapshot.state.Descriptor); other != nil {
 		if other.replica != nil {
@@ -212,14 +215,14 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 		respond(reply)
 		return
 	}
+	if kept := store.findKeptLog(snapshot); kept.isReplacedBy(snapshot) {
+		store.removeKeptLog(kept, func() { store.installSnapshot(snapshot, respond) })
+		return
+	}
 	local := store.shardsByID[snapshot.spec.ShardID]
 	isNew := local == nil
 	if isNew {
 		local = store.reserveShard(snapshot.spec.ShardID, snapshot.spec.ReplicaID, snapshot.spec.Span)
-	}
-	if local.keptLog != nil && local.keptLog.isReplacedBy(snapshot) {
-		store.removeKeptLog(local, func() { store.installSnapshot(snapshot, respond) })
-		return
 	}
 	previous := local.replica
 	install := func() {

@@ -202,6 +202,9 @@ func (store *Store) sendSnapshotChunk(transfer *outgoingSnapshot, chunk *storepb
 			store.finishSnapshot(transfer, nil)
 		case reply.Refusal != "" || chunk.IsLast:
 			store.finishSnapshot(transfer, errors.New(reply.Refusal))
+			if reply.RequiredIndex != 0 && !transfer.leader.IsClosed() {
+				transfer.leader.AdvanceCheckpoint(reply.RequiredIndex, reply.CommittedTerm)
+			}
 		// A committed snapshot is useful whoever leads, so only the sender's removal ends it early.
 		case transfer.leader.IsClosed():
 			store.finishSnapshot(transfer, errors.New("the sending replica was closed"))

@@ -83,6 +83,8 @@ type Store struct {
 	// dataShards are sorted by start key, and never overlap. The directory shard is not among them.
 	dataShards []*localShard
 	loss       lossRecord
+	// orphanLogKeys name the logs that Open kept although the manifest lacked their shards.
+	orphanLogKeys []raftlog.GroupKey
 
 	// checkNewReplica and getRecordedDescriptor may be nil.
 	checkNewReplica       func(NewReplica) error
@@ -148,6 +150,7 @@ func Open(options Options) (*Store, error) {
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
+		IsRestorable: func(key raftlog.GroupKey) bool { return store.loss.isAffected(key.ShardID) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
@@ -193,9 +196,7 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 	var machines []*shard.Machine
 	for _, found := range recovered {
 		if found.Err != nil {
-			store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", found.Err)
-			store.stats.CorruptReplicas++
-			store.reserveShard(found.ShardID, found.ReplicaID, found.Span).corruption = found.Err
+			store.reserveCorruptShard(found, found.Err)
 			continue
 		}
 		machine, err := shard.Open(found.Tree, found.Metadata)
@@ -204,18 +205,21 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		}
 		machines = append(machines, machine)
 	}
-	if err := store.checkUnusableLogs(machines); err != nil {
+	unusable := store.listUnusableLogs(machines)
+	if len(unusable) > 0 {
+		if err := store.options.checkDiscard(store.describeUnusableLog(unusable[0].GetKey())); err != nil {
+			return err
+		}
+	}
+	machines, err := store.keepUnusableLogs(unusable, recovered, machines)
+	if err != nil {
 		return err
 	}
 	if err := store.engine.RemoveObsoleteFiles(); err != nil {
 		return err
 	}
-	if err := store.keepCorruptLogs(recovered); err != nil {
-		return err
-	}
 	// Creating the initial shards again is safe: they start unverified, like an old copy of the disk.
 	if len(recovered) == 0 && len(store.options.InitialShards) > 0 {
-		var err error
 		if machines, err = shard.Create(store.engine, store.options.NodeID, store.options.InitialShards); err != nil {
 			return err
 		}
@@ -225,11 +229,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
-	hasForgottenShards := slices.ContainsFunc(store.log.FinishRecovery(), func(key raftlog.GroupKey) bool {
-		return store.shardsByID[key.ShardID] == nil && !store.engine.IsRemoved(key.ShardID, key.ReplicaID)
-	})
-	if hasForgottenShards {
-		return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
+	store.log.FinishRecovery()
+	if err := store.recordOrphanLogs(unusable); err != nil {
+		return err
 	}
 	for local := range store.listShards() {
 		if local.replica == nil {
@@ -244,6 +246,13 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		return store.loss.file.WriteMessage(store.loss.takeContents())
 	}
 	return nil
+}
+
+// reserveCorruptShard makes a shard of the manifest wait for a snapshot.
+func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
+	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", cause)
+	store.stats.CorruptReplicas++
+	store.reserveShard(found.ShardID, found.ReplicaID, found.Span).corruption = cause
 }
 
 func (store *Store) startRecoveredReplicas() {

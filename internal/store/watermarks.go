@@ -11,7 +11,7 @@ import (
 func (store *Store) GetWatermarks() watermark.Map {
 	builder := watermark.NewBuilder(store.getErasureTarget(store.options.Clock.GetPhysicalTime()))
 	store.engine.AddWatermarks(builder)
-	builder.AddAllKeys(store.log.GetLowestTimestamp())
+	builder.AddAllKeys(min(store.log.GetLowestTimestamp(), store.log.GetSetAsideTimestamp()))
 	for _, snapshot := range store.incoming {
 		builder.AddSpan(snapshot.spec.Span, snapshot.erasedThrough)
 		builder.AddAllKeys(snapshot.unresolvedWatermark)

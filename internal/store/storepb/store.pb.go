@@ -160,7 +160,11 @@ type SnapshotReply struct {
 	// If set, the transfer has failed.
 	Refusal string `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The receiver has the snapshot's state, or a later one.
-	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// With a refusal: the receiver's log starts after this entry, so it needs a checkpoint that includes it.
+	RequiredIndex uint64 `protobuf:"varint,3,opt,name=required_index,json=requiredIndex,proto3" json:"required_index,omitempty"`
+	// That entry's term if it is known to be committed, and otherwise zero.
+	CommittedTerm uint64 `protobuf:"varint,4,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +213,20 @@ func (x *SnapshotReply) GetIsComplete() bool {
 	return false
 }
 
+func (x *SnapshotReply) GetRequiredIndex() uint64 {
+	if x != nil {
+		return x.RequiredIndex
+	}
+	return 0
+}
+
+func (x *SnapshotReply) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
 // DataLoss is the file "data-loss", which exists once a node has lost data.
 type DataLoss struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -217,8 +235,10 @@ type DataLoss struct {
 	// The spans that those shards had when they were listed, in the same order, or none. A shard that
 	// is split off one of them later has lost nothing either.
 	CompleteSpans []*KeySpan `protobuf:"bytes,2,rep,name=complete_spans,json=completeSpans,proto3" json:"complete_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The shards that the manifest lacked when the loss was recorded, and whose logs were kept.
+	OrphanShardIds []uint64 `protobuf:"varint,3,rep,packed,name=orphan_shard_ids,json=orphanShardIds,proto3" json:"orphan_shard_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DataLoss) Reset() {
@@ -261,6 +281,13 @@ func (x *DataLoss) GetCompleteShardIds() []uint64 {
 func (x *DataLoss) GetCompleteSpans() []*KeySpan {
 	if x != nil {
 		return x.CompleteSpans
+	}
+	return nil
+}
+
+func (x *DataLoss) GetOrphanShardIds() []uint64 {
+	if x != nil {
+		return x.OrphanShardIds
 	}
 	return nil
 }
@@ -560,14 +587,17 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0fis_data_partial\x18\n" +
 	" \x01(\bR\risDataPartial\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12$\n" +
-	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\"J\n" +
+	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\"\x98\x01\n" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete\"{\n" +
+	"isComplete\x12%\n" +
+	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12%\n" +
+	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\xa5\x01\n" +
 	"\bDataLoss\x12,\n" +
 	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\x12A\n" +
-	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\"1\n" +
+	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\x12(\n" +
+	"\x10orphan_shard_ids\x18\x03 \x03(\x04R\x0eorphanShardIds\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
