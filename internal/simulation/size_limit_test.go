@@ -28,7 +28,7 @@ func TestSizeLimitCountsRowsThatTheGatewayHasMissed(t *testing.T) {
 				scenario.runFor(3 * time.Second)
 				scenario.putKey(8, 1)
 				write := scenario.makePurge("", 8)
-				write.Cutoff = uint64(scenario.history.highestTimestamp)
+				write.Cutoff = scenario.history.highestTimestamp
 				scenario.world.Schedule(time.Millisecond, func() { scenario.isolateMachines() })
 				failure := scenario.serveWrite(gateway, write).Error
 				if failure.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE { // As a client does.
