@@ -1,14 +1,19 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/bootstrap"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -20,7 +25,8 @@ func newInitCommand(app *app) *cobra.Command {
 		Use:   "init",
 		Short: "Create a new, empty cluster from nodes that have started",
 		Long: `Create a new, empty cluster from the first five nodes in the --join of a node at --endpoints.
-The command waits for up to --timeout until all of those run, and refuses if one belongs to a cluster.
+The command waits for up to --timeout until all of those run, and then until they serve. It refuses if one
+belongs to a cluster.
 
 Run it once, and never from a script that runs again. Nodes that have lost their disks look like new
 ones, and join their cluster without this command.`,
@@ -49,10 +55,39 @@ ones, and join their cluster without this command.`,
 			} else if err != nil {
 				return err
 			}
+			if err := app.waitUntilReplicated(ctx); err != nil {
+				return exitError{fmt.Errorf("cluster %d was created, but does not tolerate a failure yet; check 'tidemark status': %w", clusterID, err),
+					exitOutcomeUnknown}
+			}
 			record := struct {
 				ClusterID identity.ClusterID `json:"cluster_id,string"`
 			}{clusterID}
 			return app.printResult(record, func(writer io.Writer) { fmt.Fprintf(writer, "Created cluster %d.\n", clusterID) })
 		},
+	}
+}
+
+// waitUntilReplicated waits until every voter of every shard is verified. Until then, one crash can stop a new cluster.
+func (app *app) waitUntilReplicated(ctx context.Context) error {
+	const pollInterval = 50 * time.Millisecond
+	admin, err := app.connectAdmin()
+	if err != nil {
+		return err
+	}
+	isIncomplete := func(shard *pb.ShardStatus) bool {
+		return !shard.IsAvailable || len(shard.MissingNodeIds)+len(shard.UnverifiedNodeIds) > 0
+	}
+	for {
+		cluster, err := app.getClusterStatus(ctx, admin)
+		if cluster.GetIsAvailable() && !slices.ContainsFunc(append(cluster.Shards, cluster.Directory), isIncomplete) {
+			return nil
+		} else if err == nil {
+			err = errors.New("a shard has a voter that is missing or not verified")
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(pollInterval):
+		}
 	}
 }

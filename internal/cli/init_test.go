@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,4 +54,28 @@ func TestLocalClusterRestartsWithADecommissionedNode(t *testing.T) {
 	_, err := local.Start(ctx, options)
 	require.NoError(t, err)
 	require.Equal(t, []string{"key=value"}, runner.readRows("get", "key"))
+}
+
+func TestClusterSurvivesACrashRightAfterInit(t *testing.T) {
+	t.Parallel()
+	cluster, err := local.Open(local.Options{Directory: t.TempDir(), NodeCount: 3, MemoryBytes: 3 * 256 << 20})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Destroy()) })
+	for _, node := range cluster.Nodes {
+		require.NoError(t, cluster.StartProcess(node))
+	}
+	runner := commandRunner{t, []string{"--endpoints", strings.Join(cluster.GetEndpoints(), ","), "--timeout", "2m"}}
+	runner.requireExit(exitSuccess, "init")
+	require.NoError(t, cluster.Nodes[0].Kill())
+	runner.requireExit(exitSuccess, "put", "key", "value")
+}
+
+func TestLocalClusterStartsWithASettingOfAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	options := local.Options{Directory: t.TempDir(), NodeCount: 1, Settings: []string{"--recovery-timeout=10m0s", "--history=1h0m0s"}}
+	_, err := local.Open(options)
+	require.NoError(t, err)
+	options.Settings = nil
+	cluster := localtest.StartCluster(t, options)
+	require.Contains(t, cluster.GetSettings(), "--history=1h0m0s")
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -71,12 +72,16 @@ func decodeJSONLine(line []byte, record any) error {
 }
 
 // decodeData reverses encodeData for the JSON fields name and name_hex, of which one is required.
+// An empty field beside the other one counts as absent, because spreadsheets and typed records write it so.
 func (app *app) decodeData(name string, text, exactHex *string) ([]byte, error) {
 	switch {
-	case exactHex != nil:
+	case exactHex != nil && (*exactHex != "" || text == nil):
 		data, err := hex.DecodeString(*exactHex)
 		if err != nil {
 			return nil, fmt.Errorf("%s_hex is not hexadecimal: %w", name, err)
+		}
+		if text != nil && !slices.Contains([]string{"", string(data), quoteBinary(data), *exactHex}, *text) {
+			return nil, fmt.Errorf("the fields %q and \"%s_hex\" differ, expected only one of them", name, name)
 		}
 		return data, nil
 	case text == nil:

@@ -21,3 +21,16 @@ func TestUnpairedSurrogateIsRefused(t *testing.T) {
 		require.Equal(t, []string{"\U0001f600"}, lines)
 	}
 }
+
+func TestLineWithBothFormsOfAValueLosesNeither(t *testing.T) {
+	for _, valid := range []struct{ text, exactHex, expected string }{
+		{"hello", "", "hello"}, {"", "c328", "\xc3("}, {quoteBinary([]byte("\xc3(")), "c328", "\xc3("}, {"a", "61", "a"}, {"", "", ""},
+	} {
+		data, err := new(app).decodeData("value", &valid.text, &valid.exactHex)
+		require.NoError(t, err)
+		require.Equal(t, valid.expected, string(data))
+	}
+	edited, stale := "edited", "c328"
+	_, err := new(app).decodeData("value", &edited, &stale)
+	require.ErrorContains(t, err, `"value" and "value_hex" differ`)
+}

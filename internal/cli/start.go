@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"log/slog"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -158,9 +160,8 @@ Each flag can also be an environment variable (TIDEMARK_DATA_DIR) or a key of th
 }
 
 func completeAddresses(config *server.Config) error {
-	if config.AdvertiseAddress == "" {
-		config.AdvertiseAddress = config.ListenAddress
-	}
+	config.ListenAddress = strings.TrimSpace(config.ListenAddress)
+	config.AdvertiseAddress = cmp.Or(strings.TrimSpace(config.AdvertiseAddress), config.ListenAddress)
 	if err := normalizeAddresses("--listen", []string{config.ListenAddress}); err != nil {
 		return err
 	}

@@ -151,7 +151,7 @@ func Open(options Options) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	cluster.state.Settings = mergeSettings(cluster.state.Settings, options.Settings)
+	cluster.state.Settings = mergeSettings(slices.DeleteFunc(cluster.state.Settings, isRemovedSetting), options.Settings)
 	_, err = cluster.AddNodes(options.NodeCount - len(cluster.Nodes))
 	return cluster, err
 }
@@ -316,6 +316,9 @@ func (cluster *Cluster) FindNode(id identity.NodeID) *Node {
 	}
 	return nil
 }
+
+// isRemovedSetting reports whether only an earlier release accepts a stored setting.
+func isRemovedSetting(setting string) bool { return strings.HasPrefix(setting, "--recovery-timeout=") }
 
 func mergeSettings(stored, given []string) []string {
 	for _, setting := range given {

@@ -108,6 +108,13 @@ func (service *roleService) ChangeRole(ctx context.Context, change *pb.ChangeRol
 			done(list, failure)
 		})
 	})
+	// A role may be missing because of an earlier deletion that some node does not enforce yet.
+	isRefusedDeletion := change.Action == pb.ChangeRoleRequest_ACTION_DELETE && pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT
+	if isRefusedDeletion && server.authorizer != nil {
+		if _, waitErr := service.WaitForRoles(ctx, &pb.WaitForRolesRequest{}); waitErr != nil {
+			return nil, waitErr
+		}
+	}
 	if err != nil || server.authorizer == nil {
 		return list, err
 	}
