@@ -44,6 +44,7 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 		Fingerprint: computeClaimFingerprint(write, false), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
 		Id: service.deriveRequestID(write.Id),
 	}
+	named.proposed.ClientId = cmp.Or(write.Id.GetClientId(), named.proposed.Id.ClientId)
 	if write.Cutoff == 0 {
 		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
 			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
@@ -202,6 +203,12 @@ func (named *namedWrite) checkFirstRun() *pb.Error {
 	return named.cutoffFailure
 }
 
+// isRetryOfClaim reports whether the claim's client is repeating its run under a new ID, as it does after an abort.
+// Each attempt of a purge with a seal has another cutoff, which no rerun uses.
+func (named *namedWrite) isRetryOfClaim() bool {
+	return named.claim.ClientId == named.proposed.ClientId && (named.write.Purge.Seal || named.claim.Cutoff == named.proposed.Cutoff)
+}
+
 func (named *namedWrite) takeOverClaim() {
 	coordinator, claim := named.service.options.Coordinator, named.claim
 	respondIfUnknown := func(failure *pb.Error) bool {
@@ -215,7 +222,8 @@ func (named *namedWrite) takeOverClaim() {
 			if !named.respondIfFailed(named.checkClaimedCutoff()) {
 				named.claimAndSend(&purgepb.Claim{
 					Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
-					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, IsInherited: true,
+					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, ClientId: named.proposed.ClientId,
+					IsInherited: claim.IsInherited || !named.isRetryOfClaim(),
 				})
 			}
 		default: // The home shard has evicted the result, so only a receipt can tell.
@@ -231,7 +239,10 @@ func (named *namedWrite) takeOverClaim() {
 
 func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 	named.service.validatePurge(named.write, claim.Cutoff, func(failure *pb.Error) {
-		if !named.respondIfFailed(failure) {
+		switch {
+		case isUnrecordedRefusal(failure.GetCode()) && named.claim != nil && !claim.IsInherited: // The run's earlier ID is cancelled.
+			named.replaceClaim(&purgepb.Claim{}, func() { named.respondIfFailed(failure) })
+		case !named.respondIfFailed(failure):
 			named.replaceClaim(claim, named.sendWrite)
 		}
 	})

@@ -59,9 +59,15 @@ func (expiry *partialExpiry) startPass(elapsed time.Duration) {
 		service.options.Coordinator.ServeDirectory(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
 			if pass.boundsRow = response.Get.GetRow(); response.Error != nil {
 				pass.done(false)
-			} else {
-				pass.expirePage(pb.NewSpan(expiry.selectReceipts(decoded)))
+				return
 			}
+			service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
+				if isExpired {
+					pass.expirePage(pb.NewSpan(expiry.selectReceipts(decoded)))
+				} else {
+					pass.done(false)
+				}
+			})
 		})
 	})
 }

@@ -99,9 +99,39 @@ func (service *Service) expireRows(elapsed time.Duration) {
 		service.readPage(scan, func(marks []*pb.Row, _ *pb.Span, _ *pb.Error) {
 			if expiredCount := service.countExpiredMarks(marks, elapsed); expiredCount > 0 {
 				watermark := parseTimestamp(marks[expiredCount-1].Key[len(markPrefix):])
-				service.expireThrough(watermark, previous, func() { service.partialExpiry.startPass(elapsed) })
+				service.confirmExpiry(marks[expiredCount-1], elapsed, func(isExpired bool) {
+					if isExpired {
+						service.expireThrough(watermark, previous, func() { service.partialExpiry.startPass(elapsed) })
+					}
+				})
 			} else {
 				service.partialExpiry.startPass(elapsed)
+			}
+		})
+	})
+}
+
+// confirmExpiry reports whether mark has expired by the directory's current retention, of which this node's copy may be old.
+// The caller has already read the row at expiredKey, so a later change of the retention fails its removals.
+func (service *Service) confirmExpiry(mark *pb.Row, elapsed time.Duration, done func(isExpired bool)) {
+	service.options.Directory.SyncSetting(settingName, func(failure *pb.Error) {
+		done(failure == nil && service.countExpiredMarks([]*pb.Row{mark}, elapsed) > 0)
+	})
+}
+
+// fenceExpiry replaces the row at expiredKey, so that no removal that an earlier retention allowed can still commit.
+func (service *Service) fenceExpiry(done func(*pb.Error)) {
+	serve := service.options.Coordinator.ServeDirectory
+	serve(&pb.Request{Get: &pb.GetRequest{Key: []byte(expiredKey)}}, func(response *pb.Response) {
+		if response.Error != nil {
+			done(response.Error)
+			return
+		}
+		serve(&pb.Request{Write: parseExpiryBounds(response.Get.Row).makeWrite(response.Get.Row)}, func(response *pb.Response) {
+			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED { // A pass may continue from its own write.
+				service.fenceExpiry(done)
+			} else {
+				done(response.Error)
 			}
 		})
 	})

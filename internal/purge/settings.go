@@ -94,7 +94,19 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 	if change.MaxBytes != 0 || change.MaxShardCount != 0 || change.ReceiptRetentionSeconds != 0 {
 		fenced = &directory.Change{Fence: change.Fence, Object: "the purge configuration"}
 	}
-	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) { done(service.GetSettings(), failure) })
+	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) {
+		if failure != nil || change.ReceiptRetentionSeconds == 0 {
+			done(service.GetSettings(), failure)
+			return
+		}
+		service.fenceExpiry(func(failure *pb.Error) {
+			if failure != nil {
+				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+					"the retention is stored, but an expiry by the previous one may be in progress; repeat the call: %s", failure.Message)
+			}
+			done(service.GetSettings(), failure)
+		})
+	})
 }
 
 func validateChange(change *pb.ChangePurgeSettingsRequest, hold *pb.CreateHoldRequest) *pb.Error {

@@ -101,6 +101,9 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {
 		return host.refuseOverload()
 	}
+	if failure := replica.state.CheckSealConflict(request); failure != nil {
+		return failure
+	}
 	if isCrossShard {
 		if failure := proposer.checkCrossShardCount(len(replica.state.Pending), maxCrossShardCount); failure != nil {
 			return failure

@@ -72,6 +72,15 @@ func (state *State) NewSealingConflict() *pb.Error {
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has an unfinished purge with a seal in the span", state.Descriptor.Id)
 }
 
+// CheckSealConflict returns the error of a write that must wait for a sealing part, or nil. No result is stored for
+// it, so a leader need not log the write.
+func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
+	if state.putsKeyOfSealingPart(request) && !state.putsSealedKey(request) {
+		return state.NewSealingConflict()
+	}
+	return nil
+}
+
 func (state *State) putsKeyOfSealingPart(request *pb.WriteRequest) bool {
 	return len(state.sealingParts) > 0 && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
 		return !next.Delete && state.HasSealingPart(keyspan.FromKey(next.Key))

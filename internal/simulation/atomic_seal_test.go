@@ -112,6 +112,27 @@ func TestUndecidedSealedPurgeHoldsBackPutsAndRemovals(t *testing.T) {
 	})
 }
 
+func TestPutThatWaitsForASealedPurgeIsNotLogged(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, isPrepared := scenario.t, false
+		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+			isPrepared = isPrepared || request.CheckPreparedPuts != nil
+			return request.CheckPreparedPuts != nil
+		})
+		gateway.process.Post(func() {
+			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1, 8)}, func(*pb.Response) {})
+		})
+		require.True(t, scenario.runUntil(func() bool { return isPrepared }, time.Second))
+		put, isAnswered := scenario.makePut(8), false
+		scenario.client.runWrite(put, cutoffFromClient, func(*pb.Error) { isAnswered = true })
+		scenario.runFor(time.Second)
+		require.False(t, isAnswered)
+		require.Zero(t, scenario.countNodesWithValue(put))
+		require.True(t, scenario.runUntil(func() bool { return isAnswered }, time.Minute))
+		scenario.world.SetFilter(nil)
+	})
+}
+
 func TestChildOfASplitHoldsBackThePutsOfAnUndecidedSealedPurge(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, isPrepared := scenario.t, false

@@ -91,6 +91,29 @@ func TestNamedBatchThatAFullDiskRefusesLeavesTheNameAsItWas(t *testing.T) {
 	}
 }
 
+func TestNamedPurgeThatIsRefusedAfterAnAbortFreesItsName(t *testing.T) {
+	for _, refusal := range []string{"full disk", "limit"} {
+		t.Run(refusal, func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				write := scenario.makePurge("job", 1, 8)
+				write.Mutations, write.Cutoff = []*pb.Mutation{{Key: makeKey(2)}}, scenario.servePut(gateway, 1)
+				scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetPrepare() != nil })
+				require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_ABORTED, scenario.serveWrite(gateway, write).Error.GetCode())
+				scenario.world.SetFilter(nil)
+				write.Id.Sequence++ // The client retries within the same call.
+				if refusal == "limit" {
+					scenario.limitPurgesToOneShard(gateway)
+					require.ErrorContains(scenario.t, scenario.serveWrite(gateway, write).Error, "limit")
+					write.Purge.AllowLarge = true
+				} else {
+					scenario.sendToFullDisk(gateway, write)
+				}
+				scenario.requireFreeName(gateway, write, 1)
+			})
+		})
+	}
+}
+
 func TestCheckPurgeRefusesAFutureCutoff(t *testing.T) {
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		for _, name := range []string{"", "job"} {

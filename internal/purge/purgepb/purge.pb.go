@@ -34,7 +34,9 @@ type Claim struct {
 	// That of the first run's PurgeOptions.
 	CutoffArgument string `protobuf:"bytes,4,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
 	// Set if id has taken over from an interrupted run, whose cutoff a refusal of id must keep.
-	IsInherited   bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	IsInherited bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// The client ID of the request that stored the claim. Zero in the claims of older releases.
+	ClientId      uint64 `protobuf:"fixed64,6,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,6 +104,13 @@ func (x *Claim) GetIsInherited() bool {
 		return x.IsInherited
 	}
 	return false
+}
+
+func (x *Claim) GetClientId() uint64 {
+	if x != nil {
+		return x.ClientId
+	}
+	return 0
 }
 
 // MeasureRequest asks a replica how much a purge removes from its shard.
@@ -241,13 +250,14 @@ var File_internal_purge_purgepb_purge_proto protoreflect.FileDescriptor
 
 const file_internal_purge_purgepb_purge_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xb5\x01\n" +
+	"\"internal/purge/purgepb/purge.proto\x12\x11tidemark.purge.v1\x1a\x17api/tidemarkpb/kv.proto\"\xd2\x01\n" +
 	"\x05Claim\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12&\n" +
 	"\x02id\x18\x03 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x0fcutoff_argument\x18\x04 \x01(\tR\x0ecutoffArgument\x12!\n" +
-	"\fis_inherited\x18\x05 \x01(\bR\visInherited\"\x8d\x01\n" +
+	"\fis_inherited\x18\x05 \x01(\bR\visInherited\x12\x1b\n" +
+	"\tclient_id\x18\x06 \x01(\x06R\bclientId\"\x8d\x01\n" +
 	"\x0eMeasureRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
