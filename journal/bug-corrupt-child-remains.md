@@ -1,17 +1,19 @@
-# A corrupt child of a given-up split is never removed
+# A corrupt child of a given-up split was never removed
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the epochs. At `128b67c`, the same case fails earlier.
 
 **How it showed:** `recover` gave up a split, and a missing node returned with a flipped bit in a table of the split's child. The node stayed
 "catching up", also after a restart, and the parent stayed under-replicated. The node kept a purged row, and `purge wait` timed out at twice
-the deadline. No receipt was wrongly reported as erased.
+the deadline. No receipt was wrongly reported as erased. A child that had stopped to await a snapshot after a recovery remained in the same way.
 
-**Cause:** `removeGivenUpShards` and `OnGivenUp` skip a shard without a running replica, and no peer can repair the child. It keeps its span,
-so, by reading, every snapshot of the parent is refused as overlapping.
+**Cause:** A stopped replica had no descriptor, so `removeGivenUpShards`, `OnGivenUp` and the reporter skipped it, and no peer could repair it. It kept its span,
+so every snapshot of the parent was refused as overlapping.
 
-**What is left:** No fix was attempted, for lack of time. `localShard` could keep a stopped replica's descriptor, for `HasGivenUp` in both
-functions and in the reporter's loop over corrupt shards. By reading, a child that waits for a snapshot after `errGivenUp` has the same gap.
+**Fix:** A stopped replica keeps its last descriptor, or that of its checkpoint after a restart, and all three use it. So do the checks of a removal: a
+descriptor or a message of a given-up history no longer erases a corrupt replica of the recovered one.
 
-**Test:** `TestCorruptChildOfAGivenUpSplitIsRemoved` in `internal/store`.
+**Tests:** `TestCorruptChildOfAGivenUpSplitIsRemoved` and `TestGivenUpChildThatAwaitsASnapshotIsRemoved` in `internal/store`.
+
+**Cost:** The report of a corrupt child has no period.

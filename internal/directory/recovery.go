@@ -114,6 +114,13 @@ func (catalog *catalog) isGivenUp(descriptor *pb.ShardDescriptor) bool {
 	return catalog.recoveredShards.Find(descriptor.Start).GetShard().HasGivenUp(descriptor)
 }
 
+// removeIfGivenUp removes the local replica with descriptor if the route of its start key has given up its split.
+func (reporter *reporter) removeIfGivenUp(descriptor *pb.ShardDescriptor) {
+	if owner := reporter.options.Routes.Find(descriptor.Start).GetShard(); owner.HasGivenUp(descriptor) {
+		reporter.options.Store.ObserveDescriptor(owner)
+	}
+}
+
 // observeEpoch runs before the catalog stores descriptor.
 func (catalog *catalog) observeEpoch(descriptor *pb.ShardDescriptor) {
 	if id := descriptor.GetShardID(); descriptor.GetEpoch() != 0 && id != identity.DirectoryShardID {

@@ -62,6 +62,9 @@ func (reporter *reporter) runTick() {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
 	}
+	for _, descriptor := range reporter.options.Store.ListStoppedDescriptors() {
+		reporter.removeIfGivenUp(descriptor)
+	}
 	replicas := reporter.options.Store.ListReplicas()
 	reporter.meter.measure(replicas)
 	reporter.measuredLeaders = nil
@@ -70,9 +73,7 @@ func (reporter *reporter) runTick() {
 		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
 			reporter.options.Store.ObserveDescriptor(newest)
 		}
-		if owner := reporter.options.Routes.Find(replica.Descriptor.Start).GetShard(); owner.HasGivenUp(replica.Descriptor) {
-			reporter.options.Store.ObserveDescriptor(owner)
-		}
+		reporter.removeIfGivenUp(replica.Descriptor)
 		if replica.IsLeader {
 			reporter.cancelObsoleteMove(replica)
 			reporter.measuredLeaders = append(reporter.measuredLeaders, replica)

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // An operator's recovery can give up entries that an absent replica has committed. Its first entry therefore begins
@@ -66,6 +67,11 @@ func (replica *Replica) countChangesAfterRecovery() (count uint64) {
 func (replica *Replica) getRecoveryTerm(highestTerm, random uint64) uint64 {
 	previous := max(replica.epochs.getLatest(), identity.GetEpoch(highestTerm))
 	return previous.GetNext(replica.host.Clock.GetPhysicalTime().ToTime(), random).GetFirstNumber()
+}
+
+// setEpochStart makes command, which the leader logs next, the first entry of epoch.
+func (replica *Replica) setEpochStart(command *shardpb.Rejoin, epoch identity.Epoch) {
+	command.Epoch, command.PreviousTerm, command.IsFirstEntry = uint64(epoch), replica.raft.GetLastTerm(), true
 }
 
 // checkEpoch reports whether message is of the replica's history, and otherwise handles it.
@@ -127,6 +133,7 @@ func (replica *Replica) handleHistoryReply(reply *Message) {
 	case slices.ContainsFunc(replica.recentRejoins, func(logged loggedRejoin) bool {
 		return identity.Epoch(logged.command.Epoch) > replica.epochs.applied && logged.index <= commitIndex
 	}): // The reply is for an epoch that the replica is about to leave.
+	case order <= 0 && reply.hasFlag(flagDataLoss): // A snapshot may have replaced its lost copy of this history.
 	case order <= 0:
 		replica.handleHistoryConflict(reply.From, &peer, epoch)
 	case commitTerm != reply.Term && (commitIndex >= reply.Index || commitTerm > reply.LogTerm):

@@ -107,6 +107,9 @@ func (replica *Replica) startLeading() {
 	replica.leadership.updateFollowers()
 	replica.markChanged()
 	replica.rejoin.stepRejoin(rejoin.LeadershipStarted{})
+	if replica.leadership != nil && replica.raft.GetLastTerm() != replica.leadership.term {
+		replica.leadership.proposer.proposeEntry(nil) // An ordinary election has reached the first term of an epoch.
+	}
 }
 
 // stopLeading fails the requests that depend on the leadership, if there is one.

@@ -276,10 +276,9 @@ func (proposer *proposer) proposeRejoin(action rejoin.ProposeRejoin) {
 func (proposer *proposer) proposeRejoinOfAll(action rejoin.ProposeRejoinOfAll) {
 	replica := proposer.replica
 	var builder shard.EntryBuilder
-	command := &shardpb.Rejoin{Epoch: uint64(action.Epoch)}
+	command := &shardpb.Rejoin{}
 	if action.Epoch != 0 {
-		// Raft has logged the term's empty entry.
-		command.PreviousTerm = replica.group.GetTerm(replica.raft.GetLastIndex() - 1)
+		replica.setEpochStart(command, action.Epoch)
 	}
 	builder.AddCommand(makeRejoin(command))
 	replica.highestLogTimestamp = action.Timestamp

@@ -19,8 +19,12 @@ func (state *State) beginEpoch(rejoin *shardpb.Rejoin, timestamp hlc.Timestamp) 
 	descriptor.NextReplicaSequence += skippedSequenceCount
 	descriptor.Lineage = append(slices.Clip(descriptor.Lineage), &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start})
 	state.Descriptor = descriptor
+	firstIndex := state.AppliedIndex
+	if !rejoin.IsFirstEntry {
+		firstIndex--
+	}
 	state.Recoveries = append(slices.Clip(state.Recoveries), &shardpb.Recovery{
-		Epoch: rejoin.Epoch, Timestamp: uint64(timestamp), FirstIndex: state.AppliedIndex - 1, PreviousTerm: rejoin.PreviousTerm,
+		Epoch: rejoin.Epoch, Timestamp: uint64(timestamp), FirstIndex: firstIndex, PreviousTerm: rejoin.PreviousTerm,
 	})
 }
 

@@ -26,16 +26,17 @@ func (store *Store) ListGivenUpWrites() []string {
 	return reports
 }
 
-// reportGivenUp reports the entries of discarded from firstTimestamp on, which is above all of them if it is unknown.
-func (store *Store) reportGivenUp(discarded *replica.Replica, firstTimestamp hlc.Timestamp) {
+// reportGivenUp reports the entries of local from firstTimestamp on, which is above all of them if it is unknown.
+func (store *Store) reportGivenUp(local *localShard, firstTimestamp hlc.Timestamp) {
 	formatTime := func(timestamp hlc.Timestamp) string { return timestamp.ToTime().UTC().Format(time.RFC3339Nano) }
-	lastTimestamp := discarded.GetHighestLogTimestamp()
-	period := "until " + formatTime(lastTimestamp)
-	if firstTimestamp <= lastTimestamp {
-		period = "from " + formatTime(firstTimestamp) + " " + period
+	period := "until its replica became corrupt"
+	if local.replica != nil {
+		lastTimestamp := local.replica.GetHighestLogTimestamp()
+		if period = "until " + formatTime(lastTimestamp); firstTimestamp <= lastTimestamp {
+			period = "from " + formatTime(firstTimestamp) + " " + period
+		}
 	}
-	report := fmt.Sprintf("recovery gave up entries that shard %d logged %s; they may include acknowledged writes and purges",
-		discarded.GetShardID(), period)
+	report := fmt.Sprintf("recovery gave up entries that shard %d logged %s; they may include acknowledged writes and purges", local.id, period)
 	store.options.Logger.Error(report)
 	if store.stats.GivenUpReplicas++; len(store.stats.givenUpReports) < maxGivenUpReportCount {
 		store.stats.givenUpReports = append(store.stats.givenUpReports, report)
@@ -43,22 +44,29 @@ func (store *Store) reportGivenUp(discarded *replica.Replica, firstTimestamp hlc
 }
 
 func (store listener) OnSuffixGivenUp(joined *replica.Replica, recoveryTimestamp hlc.Timestamp) {
-	store.reportGivenUp(joined, recoveryTimestamp)
+	store.reportGivenUp(store.shardsByID[joined.GetShardID()], recoveryTimestamp)
 }
 
 func (store listener) OnGivenUp(discarded *replica.Replica, peer identity.ReplicaID, recoveryTimestamp hlc.Timestamp) {
-	store.reportGivenUp(discarded, recoveryTimestamp)
+	local := store.shardsByID[discarded.GetShardID()]
+	store.reportGivenUp(local, recoveryTimestamp)
 	for _, child := range store.dataShards {
-		if child.replica != nil && child.replica != discarded && discarded.GetShardID() != identity.DirectoryShardID &&
-			slices.ContainsFunc(discarded.GetGivenUpRecoveries(), child.replica.GetState().Descriptor.HasRecovery) {
-			store.reportGivenUp(child.replica, hlc.MaxTimestamp)
-			store.removeShard(child)
+		if child != local && local.id != identity.DirectoryShardID && slices.ContainsFunc(discarded.GetGivenUpRecoveries(), child.getDescriptor().HasRecovery) {
+			store.removeGivenUpShard(child)
 		}
 	}
 	store.stopUntilSnapshot(discarded, errGivenUp)
-	if local := store.shardsByID[discarded.GetShardID()]; discarded.GetState().Descriptor.FindReplica(peer.GetNode()).GetReplicaID() != peer {
+	if discarded.GetState().Descriptor.FindReplica(peer.GetNode()).GetReplicaID() != peer {
 		local.peers = append(slices.Clip(local.peers), &pb.ReplicaDescriptor{Id: uint64(peer)})
 	}
+}
+
+// removeGivenUpShard skips a busy shard, which a later descriptor removes.
+func (store *Store) removeGivenUpShard(local *localShard) {
+	if !local.isBusy && !local.isGivenUp() {
+		store.reportGivenUp(local, hlc.MaxTimestamp)
+	}
+	store.removeShard(local)
 }
 
 // removeGivenUpShards removes the replicas of the shards whose split a recovery of descriptor's shard has given up.
@@ -71,19 +79,45 @@ func (store *Store) removeGivenUpShards(descriptor *pb.ShardDescriptor) {
 		if !span.EndsAfter(local.span.Start) {
 			break
 		}
-		if local.replica != nil && descriptor.HasGivenUp(local.replica.GetState().Descriptor) {
-			store.reportGivenUp(local.replica, hlc.MaxTimestamp)
-			store.removeShard(local)
+		if own := local.getDescriptor(); own != nil && descriptor.HasGivenUp(own) {
+			store.removeGivenUpShard(local)
 		}
 	}
 }
 
-// getDescriptor returns the descriptor that the replica has applied, or nil if it does not run.
+// ListStoppedDescriptors returns the last descriptors of the replicas that wait for a snapshot.
+func (store *Store) ListStoppedDescriptors() (descriptors []*pb.ShardDescriptor) {
+	for local := range store.listShards() {
+		if local.corruption != nil && local.stoppedDescriptor != nil {
+			descriptors = append(descriptors, local.stoppedDescriptor)
+		}
+	}
+	return descriptors
+}
+
+// getDescriptor returns the last descriptor of a replica that runs or waits for a snapshot, or else nil.
 func (local *localShard) getDescriptor() *pb.ShardDescriptor {
 	if local.replica == nil {
-		return nil
+		return local.stoppedDescriptor
 	}
 	return local.replica.GetState().Descriptor
 }
 
-func (local *localShard) getEpoch() identity.Epoch { return local.getDescriptor().GetEpoch() }
+// isGivenUp reports whether the replica has stopped because a recovery gave up its entries.
+func (local *localShard) isGivenUp() bool { return errors.Is(local.corruption, errGivenUp) }
+
+// getHistory returns the descriptor whose lineage another history must not replace, or nil.
+func (local *localShard) getHistory() *pb.ShardDescriptor {
+	if local.isGivenUp() {
+		return nil
+	}
+	return local.getDescriptor()
+}
+
+func (local *localShard) getEpoch() identity.Epoch { return local.getHistory().GetEpoch() }
+
+// hasConflictWith reports whether descriptor continues another recovery than the replica, which may be corrupt.
+func (local *localShard) hasConflictWith(descriptor *pb.ShardDescriptor) bool {
+	_, isConflict := descriptor.CompareLineage(local.getHistory())
+	return isConflict
+}

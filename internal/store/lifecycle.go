@@ -30,7 +30,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 		return nil, err
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
-	local.replica, local.corruption, local.keptLog, local.needsCompaction = opened, nil, nil, true
+	local.replica, local.corruption, local.stoppedDescriptor, local.keptLog, local.needsCompaction = opened, nil, nil, nil, true
 	return local, nil
 }
 
@@ -120,7 +120,7 @@ func (store *Store) eraseShard(local *localShard, removed *replica.Replica) {
 func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
-	if local != nil && descriptor.HasHistoryOf(local.getDescriptor()) && provesRemoval(descriptor, local.replicaID) {
+	if local != nil && descriptor.HasHistoryOf(local.getHistory()) && provesRemoval(descriptor, local.replicaID) {
 		store.removeShard(local)
 	}
 }
@@ -172,7 +172,7 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 // voter keeps it: no snapshot can replace its entries, and a restart may find the tables readable again.
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
-	local.corruption, local.peers = cause, failed.GetState().Descriptor.Replicas
+	local.corruption, local.stoppedDescriptor, local.peers = cause, failed.GetState().Descriptor, failed.GetState().Descriptor.Replicas
 	if errors.Is(cause, lsm.ErrCorruption) && !failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
 		local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
 	}

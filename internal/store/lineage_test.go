@@ -87,6 +87,43 @@ func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
 		cluster.nodes[2].getDescriptor(testShardID).GetEpoch(), returned.GetEpoch(), "epoch of a returned replica")
 }
 
+// Node 3 loses its copy of the later history, and reaches only the two nodes of the earlier one, which offer theirs.
+func TestDamagedReplicaGivesAnEarlierRecoveryNoQuorum(t *testing.T) {
+	for name, findPath := range map[string]func(*testNode) string{
+		"table":    func(node *testNode) string { return slices.Max(node.listTables()) },
+		"manifest": func(*testNode) string { return "/data/tables/MANIFEST" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			cluster.recoverTwice(time.Hour, 0, func() {})
+			cluster.putRows("later", 3)
+			damaged := cluster.nodes[2]
+			cluster.world.RunFor(time.Second)
+			damaged.process.Post(damaged.store.shardsByID[testShardID].replica.RequestCheckpoint)
+			cluster.world.RunFor(time.Second)
+			damaged.kill()
+			path, offset := findPath(damaged), 20
+			if name == "table" {
+				offset = len(damaged.fileSystem.ReadFile(path)) - 1
+			}
+			require.True(t, damaged.fileSystem.Corrupt(path, int64(offset)))
+			cluster.connectGroups(cluster.nodes[:3], cluster.nodes[3:])
+			for _, node := range cluster.nodes[:3] {
+				cluster.startNode(node)
+			}
+			cluster.world.RunFor(5 * time.Second)
+			cluster.connectGroups(cluster.nodes)
+			cluster.world.RunFor(5 * time.Second)
+			for _, node := range cluster.nodes[3:] {
+				require.Zero(t, node.store.GetStats().GivenUpReplicas, "node %d", node.id)
+			}
+			if name == "table" {
+				require.Equal(t, cluster.nodes[3].getDescriptor(testShardID).GetEpoch(), damaged.getDescriptor(testShardID).GetEpoch())
+			}
+		})
+	}
+}
+
 func TestReplicaOfAnEarlierRecoveryIsRebuiltOnceAQuorumHasLeftIt(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	cluster.recoverTwice(0, 0, func() {

@@ -112,6 +112,8 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 	if previous := store.incoming[id]; previous != nil {
 		isAbandoned := previous.sender == from || !store.options.Liveness.IsLive(previous.sender) ||
 			store.options.Transport.GetBootID(previous.sender) != previous.senderBoot
+		// A peer without a leader may have been of a given-up history, and have stopped since.
+		isAbandoned = isAbandoned || chunk.IsFromLeader && !previous.isFromLeader
 		if previous.timeout == nil || !isAbandoned {
 			return nil, makeRefusal("a snapshot from node %d is in progress", previous.sender)
 		}
@@ -146,6 +148,9 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 	local := store.shardsByID[snapshot.spec.ShardID]
 	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID && !local.replica.CanInstall(snapshot.state) {
 		return makeRefusal("a recovery separates the snapshot from the replica")
+	}
+	if local != nil && local.corruption != nil && !snapshot.isFromLeader && local.hasConflictWith(snapshot.state.Descriptor) {
+		return makeRefusal("the snapshot continues another recovery than the corrupt replica, and no leader has sent it")
 	}
 	// Applies in flight stay at or below the commit index, so they cannot pass an accepted snapshot.
 	// This precedes the overlap check, because a snapshot from before a split overlaps the split's child.

@@ -109,6 +109,8 @@ type localShard struct {
 	replica *replica.Replica
 	// corruption is why the shard waits for a snapshot.
 	corruption error
+	// stoppedDescriptor is the last one of a replica that waits for a snapshot. It is nil if its checkpoint is unreadable.
+	stoppedDescriptor *pb.ShardDescriptor
 	// keptLog is nil unless the shard is corrupt.
 	keptLog *keptLog
 	// peers are the replicas that a corrupt one knew of when it stopped.
@@ -252,7 +254,11 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 func (store *Store) reserveCorruptShard(found lsm.Recovered, cause error) {
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", found.ShardID, "error", cause)
 	store.stats.CorruptReplicas++
-	store.reserveShard(found.ShardID, found.ReplicaID, found.Span).corruption = cause
+	local := store.reserveShard(found.ShardID, found.ReplicaID, found.Span)
+	local.corruption = cause
+	if checkpoint, err := shard.ReadCheckpointState(found.Metadata); err == nil {
+		local.stoppedDescriptor = checkpoint.Descriptor
+	}
 }
 
 func (store *Store) startRecoveredReplicas() {

@@ -1311,7 +1311,11 @@ type Rejoin struct {
 	// If not zero, an operator's recovery begins this epoch. The command is then the only one of its entry.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// With an epoch: the term of the last entry of earlier epochs.
-	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	PreviousTerm uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	// With an epoch: this is its first entry. In logs of format version 3, an empty entry of the epoch precedes it.
+	IsFirstEntry bool `protobuf:"varint,5,opt,name=is_first_entry,json=isFirstEntry,proto3" json:"is_first_entry,omitempty"`
+	// With an epoch: recoveries of the shard's lineage, with the conflicting epochs that they replace from now on.
+	Replacements  []*tidemarkpb.ShardRecovery `protobuf:"bytes,6,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1372,6 +1376,20 @@ func (x *Rejoin) GetPreviousTerm() uint64 {
 		return x.PreviousTerm
 	}
 	return 0
+}
+
+func (x *Rejoin) GetIsFirstEntry() bool {
+	if x != nil {
+		return x.IsFirstEntry
+	}
+	return false
+}
+
+func (x *Rejoin) GetReplacements() []*tidemarkpb.ShardRecovery {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
 }
 
 // RejoinRecord is the timestamp of a replica's latest Rejoin.
@@ -1443,7 +1461,7 @@ type Recovery struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// That of its Rejoin. The entries of earlier epochs at or above it were given up.
 	Timestamp uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The index of the epoch's first entry, which is the empty one before its Rejoin, and the term of the entry before that.
+	// The index of the epoch's first entry, and the term of the entry before that.
 	FirstIndex    uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2499,13 +2517,15 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fReleaseReceipts\x128\n" +
 	"\x18through_commit_timestamp\x18\x01 \x01(\x06R\x16throughCommitTimestamp\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\x84\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xea\x01\n" +
 	"\x06Rejoin\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12#\n" +
-	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\"m\n" +
+	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\x12$\n" +
+	"\x0eis_first_entry\x18\x05 \x01(\bR\fisFirstEntry\x12>\n" +
+	"\freplacements\x18\x06 \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\freplacements\"m\n" +
 	"\fRejoinRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
@@ -2645,9 +2665,10 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*tidemarkpb.Span)(nil),              // 31: tidemark.v1.Span
 	(*tidemarkpb.Hold)(nil),              // 32: tidemark.v1.Hold
 	(*tidemarkpb.ReplicaDescriptor)(nil), // 33: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardDescriptor)(nil),   // 34: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 35: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 36: tidemark.v1.ErrorCode
+	(*tidemarkpb.ShardRecovery)(nil),     // 34: tidemark.v1.ShardRecovery
+	(*tidemarkpb.ShardDescriptor)(nil),   // 35: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 36: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 37: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	29, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
@@ -2677,31 +2698,32 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
 	32, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
 	33, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	34, // 27: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
-	17, // 28: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	29, // 29: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	35, // 30: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	29, // 31: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	30, // 32: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	31, // 33: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	34, // 34: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
-	20, // 35: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
-	21, // 36: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
-	22, // 37: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	27, // 38: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
-	17, // 39: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	26, // 40: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
-	9,  // 41: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	25, // 42: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	24, // 43: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
-	18, // 44: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	28, // 45: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	36, // 46: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 27: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
+	35, // 28: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	17, // 29: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	29, // 30: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	36, // 31: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	29, // 32: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	30, // 33: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	31, // 34: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	35, // 35: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	20, // 36: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
+	21, // 37: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
+	22, // 38: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
+	27, // 39: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	17, // 40: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	26, // 41: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	9,  // 42: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
+	25, // 43: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	24, // 44: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	18, // 45: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	28, // 46: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	37, // 47: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
