@@ -118,7 +118,7 @@ func callPurges[Request proto.Message, Response any](ctx context.Context, client
 		}), addresses[:index+1])
 		failure := decodeFailure(err)
 		switch code := pb.GetErrorCode(err); {
-		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can have had an effect.
+		case fence != nil && code == pb.ErrorCode_ERROR_CODE_STALE_FENCE: // Only a change of seals can still apply with it.
 			*fence, mayHaveApplied = nil, len(sealSpans) > 0
 			continue
 		case fence != nil && code == pb.ErrorCode_ERROR_CODE_ABORTED: // A later change has reversed this one.

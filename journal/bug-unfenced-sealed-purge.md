@@ -1,15 +1,33 @@
 # A request without a fence can still take effect after its caller has gone
 
-State: open
+State: partly fixed
 
 Found by the model that fixed [the abandoned purge with a seal](bug-abandoned-sealed-purge.md), by reading.
 
-A Go client of an earlier release sends a purge with a seal on a stream, without a fence. If the node is paused before it reads the
-request, and the caller gives up, the node later fixes a fence itself. It then seals the span, and removes the rows written after a
-`seal remove`. A unary call without a fence is dropped if its cancellation arrives while the node fixes the fence, which is a race.
+A Go client of an earlier release sends a purge with a seal on a stream, without a fence. If the node was paused before it read the
+request, and the caller gave up, the node later fixed a fence itself. It then sealed the span, and removed the rows written after a
+`seal remove`.
 
-The node cannot tell this request from a new one: the stream has no cancellation, and the request says nothing of the cluster's state.
-`id.timestamp` was considered as a fence. It comes from the client's clock, so one that is ahead defeats it, and one that is behind would
-be refused for minutes after each removal in the shard. Upgrading the client ends the problem.
+**Fix.**
 
-**Test.** `TestAbandonedSealedPurgeKeepsLaterRows/before_the_start/unfenced`, expected to fail.
+- The node's own fence for seals is at most `id.timestamp`, which every released client sets when it sends the request. A lower fence can only
+  refuse more. A refused purge gets `ABORTED`, and a caller that is still there repeats it with a new ID.
+- `CreateSeal` and `RemoveSeal` keep their ID in a retry, so only the first attempt that reaches the home shard has that limit.
+- A purge on a stream is dropped if the stream has ended once the fence is fixed, as a unary call already was.
+
+**What is left.** The node has not yet seen its caller go, and one of these holds: the request has no ID; the caller's clock is ahead by more than
+the time from its request to the later change; two attempts of one `CreateSeal` or `RemoveSeal` were both delayed; or it is a change of holds,
+roles, settings or placement, which has no timestamp.
+
+**Why no fix exists for that.** In one run, a request is sent, delayed and abandoned, and then another call changes the same object. In a second run,
+that other call comes first, and a caller whose clock is correct then sends the same bytes and waits. Up to the node's answer, it receives the same
+messages at the same times in both runs, because the cancellation can be delayed as long as the request, and a call on a stream has none. It must apply
+the request in the second run, unless it refuses requests without a fence, which breaks the released clients. A demand for a retry only moves the
+problem, because those clients repeat no value of the answer, so a delayed retry looks like a new one.
+
+**Tests.** `TestAbandonedSealedPurgeKeepsLaterRows`, whose case with a clock that is ahead is expected to fail,
+`TestDelayedChangeOfSealsWithoutAFenceNeedsARetry`, `TestUnfencedPurgeIsDroppedOnceItsStreamHasEnded` and
+`TestUnaryPurgeWithoutAFenceReversesNoRemovalAfterItsID`.
+
+**Cost.** After a removal in its spans, a purge without a fence is refused until the caller's clock has passed that removal. If that clock is behind by
+over a minute, or over `--history`, removals anywhere in the shard count. A change of seals without a fence can need one retry.

@@ -22,7 +22,7 @@ a later call has made the opposite change.
   timestamp, and the acknowledged removal then leaves it.
 - Chosen: each attempt fixes a fence (a default cutoff), and then checks that its request ID has no result. A shard refuses the
   command if an opposite change lies above the fence, and the attempt starts again. A purge's result is its write's. A plain change
-  records its completion with `cancel`. Shards keep a timestamp for each seal. One timestamp for all removals
+  recorded its completion with `cancel`, until it too became [one write](bug-known-partial-seal.md). Shards keep a timestamp for each seal. One timestamp for all removals
   [let a neighbor starve a seal](bug-seal-fence-starvation.md), so they also keep the spans of recent removals.
 
 ## A million seals

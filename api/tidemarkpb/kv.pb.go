@@ -54,7 +54,7 @@ const (
 	// The write puts a sealed key. No attempt with this ID will apply.
 	ErrorCode_ERROR_CODE_SEALED ErrorCode = 15
 	// A change that is later than the request's fence has applied. No attempt with this fence will take further
-	// effect; a change of seals may have applied on some shards. Retry with a new fence, and a write with a new ID.
+	// effect. Retry with a new fence, and a write with a new ID.
 	ErrorCode_ERROR_CODE_STALE_FENCE ErrorCode = 16
 )
 
@@ -332,6 +332,8 @@ type Fence struct {
 	RequestHash uint32 `protobuf:"fixed32,2,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
 	// The version of the roles that permitted the change, or zero if no role applies. The server overwrites it.
 	RolesSequence uint64 `protobuf:"fixed64,3,opt,name=roles_sequence,json=rolesSequence,proto3" json:"roles_sequence,omitempty"`
+	// Set if a node has fixed the token of a change of seals, because the caller sent none.
+	IsImplicit    bool `protobuf:"varint,4,opt,name=is_implicit,json=isImplicit,proto3" json:"is_implicit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *Fence) GetRolesSequence() uint64 {
 		return x.RolesSequence
 	}
 	return 0
+}
+
+func (x *Fence) GetIsImplicit() bool {
+	if x != nil {
+		return x.IsImplicit
+	}
+	return false
 }
 
 // Mutation puts or deletes one key.
@@ -593,7 +602,9 @@ type WriteRequest struct {
 	Purge *PurgeOptions `protobuf:"bytes,7,opt,name=purge,proto3" json:"purge,omitempty"`
 	// If not zero, the position in mutations, from 1, of the key whose shard decides a write without a
 	// precondition or range deletes. Reads on that shard do not wait for the write. A retry must repeat it.
-	HomePosition  uint32 `protobuf:"varint,8,opt,name=home_position,json=homePosition,proto3" json:"home_position,omitempty"`
+	HomePosition uint32 `protobuf:"varint,8,opt,name=home_position,json=homePosition,proto3" json:"home_position,omitempty"`
+	// Only nodes set it, to serve Purges.CreateSeal and Purges.RemoveSeal. The write then has no other operation.
+	SealChange    *SealChange `protobuf:"bytes,16,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +695,84 @@ func (x *WriteRequest) GetHomePosition() uint32 {
 	return 0
 }
 
+func (x *WriteRequest) GetSealChange() *SealChange {
+	if x != nil {
+		return x.SealChange
+	}
+	return nil
+}
+
+// SealChange seals or unseals a span, and changes no row.
+type SealChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	IsRemoval bool                   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	// The write fails with STALE_FENCE if an opposite change of one of its keys may have been logged above this timestamp.
+	Fence uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// That of the SealRequest.
+	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealChange) Reset() {
+	*x = SealChange{}
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealChange) ProtoMessage() {}
+
+func (x *SealChange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealChange.ProtoReflect.Descriptor instead.
+func (*SealChange) Descriptor() ([]byte, []int) {
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SealChange) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SealChange) GetIsRemoval() bool {
+	if x != nil {
+		return x.IsRemoval
+	}
+	return false
+}
+
+func (x *SealChange) GetFence() uint64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *SealChange) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 // PurgeOptions describes the range deletes of one write.
 type PurgeOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -712,7 +801,7 @@ type PurgeOptions struct {
 
 func (x *PurgeOptions) Reset() {
 	*x = PurgeOptions{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +813,7 @@ func (x *PurgeOptions) String() string {
 func (*PurgeOptions) ProtoMessage() {}
 
 func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[7]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +826,7 @@ func (x *PurgeOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeOptions.ProtoReflect.Descriptor instead.
 func (*PurgeOptions) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PurgeOptions) GetName() string {
@@ -811,7 +900,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +912,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[8]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +925,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetCommitTimestamp() uint64 {
@@ -879,7 +968,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +980,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[9]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +993,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetKey() []byte {
@@ -941,7 +1030,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1042,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[10]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1055,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -1001,7 +1090,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1102,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[11]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1115,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetRow() *Row {
@@ -1055,7 +1144,7 @@ type MultiGetRequest struct {
 
 func (x *MultiGetRequest) Reset() {
 	*x = MultiGetRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1156,7 @@ func (x *MultiGetRequest) String() string {
 func (*MultiGetRequest) ProtoMessage() {}
 
 func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[12]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1169,7 @@ func (x *MultiGetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetRequest.ProtoReflect.Descriptor instead.
 func (*MultiGetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MultiGetRequest) GetKeys() [][]byte {
@@ -1108,7 +1197,7 @@ type MultiGetResponse struct {
 
 func (x *MultiGetResponse) Reset() {
 	*x = MultiGetResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1209,7 @@ func (x *MultiGetResponse) String() string {
 func (*MultiGetResponse) ProtoMessage() {}
 
 func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[13]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1222,7 @@ func (x *MultiGetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultiGetResponse.ProtoReflect.Descriptor instead.
 func (*MultiGetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MultiGetResponse) GetRows() []*Row {
@@ -1159,7 +1248,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1260,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[14]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1273,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetUsageRequest) GetSpan() *Span {
@@ -1205,7 +1294,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1306,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[15]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1319,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetUsageResponse) GetRowCount() uint64 {
@@ -1269,7 +1358,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1370,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[16]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1383,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1367,7 +1456,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1468,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[17]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1481,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1437,7 +1526,7 @@ type ScanPage struct {
 
 func (x *ScanPage) Reset() {
 	*x = ScanPage{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1538,7 @@ func (x *ScanPage) String() string {
 func (*ScanPage) ProtoMessage() {}
 
 func (x *ScanPage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[18]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1551,7 @@ func (x *ScanPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanPage.ProtoReflect.Descriptor instead.
 func (*ScanPage) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanPage) GetEncodedRows() []byte {
@@ -1504,7 +1593,7 @@ type GetTimestampRequest struct {
 
 func (x *GetTimestampRequest) Reset() {
 	*x = GetTimestampRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1605,7 @@ func (x *GetTimestampRequest) String() string {
 func (*GetTimestampRequest) ProtoMessage() {}
 
 func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[19]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1618,7 @@ func (x *GetTimestampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampRequest.ProtoReflect.Descriptor instead.
 func (*GetTimestampRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetTimestampRequest) GetSpans() []*Span {
@@ -1555,7 +1644,7 @@ type GetTimestampResponse struct {
 
 func (x *GetTimestampResponse) Reset() {
 	*x = GetTimestampResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1656,7 @@ func (x *GetTimestampResponse) String() string {
 func (*GetTimestampResponse) ProtoMessage() {}
 
 func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[20]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1669,7 @@ func (x *GetTimestampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimestampResponse.ProtoReflect.Descriptor instead.
 func (*GetTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTimestampResponse) GetTimestamp() uint64 {
@@ -1614,7 +1703,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1715,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[21]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1728,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -1729,7 +1818,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1830,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[22]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1843,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1823,7 +1912,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1924,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[23]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1937,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRouteRequest) GetKey() []byte {
@@ -1868,7 +1957,7 @@ type GetRouteResponse struct {
 
 func (x *GetRouteResponse) Reset() {
 	*x = GetRouteResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1969,7 @@ func (x *GetRouteResponse) String() string {
 func (*GetRouteResponse) ProtoMessage() {}
 
 func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[24]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1982,7 @@ func (x *GetRouteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteResponse.ProtoReflect.Descriptor instead.
 func (*GetRouteResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRouteResponse) GetRoute() *Route {
@@ -1912,7 +2001,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2013,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[25]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2026,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1958,7 +2047,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2059,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[26]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2072,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2014,7 +2103,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2115,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[27]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2128,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Error) GetCode() ErrorCode {
@@ -2083,7 +2172,7 @@ type ReplicaDescriptor struct {
 
 func (x *ReplicaDescriptor) Reset() {
 	*x = ReplicaDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2184,7 @@ func (x *ReplicaDescriptor) String() string {
 func (*ReplicaDescriptor) ProtoMessage() {}
 
 func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[28]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2197,7 @@ func (x *ReplicaDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescriptor.ProtoReflect.Descriptor instead.
 func (*ReplicaDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaDescriptor) GetId() uint64 {
@@ -2151,7 +2240,7 @@ type ShardDescriptor struct {
 
 func (x *ShardDescriptor) Reset() {
 	*x = ShardDescriptor{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2252,7 @@ func (x *ShardDescriptor) String() string {
 func (*ShardDescriptor) ProtoMessage() {}
 
 func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[29]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2265,7 @@ func (x *ShardDescriptor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardDescriptor.ProtoReflect.Descriptor instead.
 func (*ShardDescriptor) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{29}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardDescriptor) GetId() uint64 {
@@ -2240,7 +2329,7 @@ type ShardRecovery struct {
 
 func (x *ShardRecovery) Reset() {
 	*x = ShardRecovery{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2341,7 @@ func (x *ShardRecovery) String() string {
 func (*ShardRecovery) ProtoMessage() {}
 
 func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[30]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2354,7 @@ func (x *ShardRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecovery.ProtoReflect.Descriptor instead.
 func (*ShardRecovery) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{30}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShardRecovery) GetEpoch() uint64 {
@@ -2295,7 +2384,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2396,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[31]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2409,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{31}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Route) GetShard() *ShardDescriptor {
@@ -2354,7 +2443,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2455,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[32]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2468,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{32}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeAddress) GetNodeId() uint32 {
@@ -2406,7 +2495,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2507,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[33]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2520,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{33}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRoutesRequest) GetSpan() *Span {
@@ -2456,7 +2545,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2557,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tidemarkpb_kv_proto_msgTypes[34]
+	mi := &file_api_tidemarkpb_kv_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2570,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{34}
+	return file_api_tidemarkpb_kv_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2533,11 +2622,13 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\tclient_id\x18\x01 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12*\n" +
-	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"g\n" +
+	"\x11unbound_client_id\x18\x04 \x01(\x06R\x0funboundClientId\"\x88\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\aR\vrequestHash\x12%\n" +
-	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequence\"J\n" +
+	"\x0eroles_sequence\x18\x03 \x01(\x06R\rrolesSequence\x12\x1f\n" +
+	"\vis_implicit\x18\x04 \x01(\bR\n" +
+	"isImplicit\"J\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -2550,7 +2641,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"PurgeMatch\x12+\n" +
 	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
-	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\"\x8e\x03\n" +
+	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\"\xc8\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -2559,7 +2650,16 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\"\xad\x02\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\x128\n" +
+	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
+	"sealChange\"~\n" +
+	"\n" +
+	"SealChange\x12%\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xad\x02\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2744,7 +2844,7 @@ func file_api_tidemarkpb_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tidemarkpb_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_tidemarkpb_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(ErrorCode)(0),               // 0: tidemark.v1.ErrorCode
 	(ReplicaRole)(0),             // 1: tidemark.v1.ReplicaRole
@@ -2755,34 +2855,35 @@ var file_api_tidemarkpb_kv_proto_goTypes = []any{
 	(*Precondition)(nil),         // 6: tidemark.v1.Precondition
 	(*PurgeMatch)(nil),           // 7: tidemark.v1.PurgeMatch
 	(*WriteRequest)(nil),         // 8: tidemark.v1.WriteRequest
-	(*PurgeOptions)(nil),         // 9: tidemark.v1.PurgeOptions
-	(*WriteResponse)(nil),        // 10: tidemark.v1.WriteResponse
-	(*Row)(nil),                  // 11: tidemark.v1.Row
-	(*GetRequest)(nil),           // 12: tidemark.v1.GetRequest
-	(*GetResponse)(nil),          // 13: tidemark.v1.GetResponse
-	(*MultiGetRequest)(nil),      // 14: tidemark.v1.MultiGetRequest
-	(*MultiGetResponse)(nil),     // 15: tidemark.v1.MultiGetResponse
-	(*GetUsageRequest)(nil),      // 16: tidemark.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),     // 17: tidemark.v1.GetUsageResponse
-	(*ScanRequest)(nil),          // 18: tidemark.v1.ScanRequest
-	(*ScanResponse)(nil),         // 19: tidemark.v1.ScanResponse
-	(*ScanPage)(nil),             // 20: tidemark.v1.ScanPage
-	(*GetTimestampRequest)(nil),  // 21: tidemark.v1.GetTimestampRequest
-	(*GetTimestampResponse)(nil), // 22: tidemark.v1.GetTimestampResponse
-	(*Request)(nil),              // 23: tidemark.v1.Request
-	(*Response)(nil),             // 24: tidemark.v1.Response
-	(*GetRouteRequest)(nil),      // 25: tidemark.v1.GetRouteRequest
-	(*GetRouteResponse)(nil),     // 26: tidemark.v1.GetRouteResponse
-	(*RequestBatch)(nil),         // 27: tidemark.v1.RequestBatch
-	(*ResponseBatch)(nil),        // 28: tidemark.v1.ResponseBatch
-	(*Error)(nil),                // 29: tidemark.v1.Error
-	(*ReplicaDescriptor)(nil),    // 30: tidemark.v1.ReplicaDescriptor
-	(*ShardDescriptor)(nil),      // 31: tidemark.v1.ShardDescriptor
-	(*ShardRecovery)(nil),        // 32: tidemark.v1.ShardRecovery
-	(*Route)(nil),                // 33: tidemark.v1.Route
-	(*NodeAddress)(nil),          // 34: tidemark.v1.NodeAddress
-	(*GetRoutesRequest)(nil),     // 35: tidemark.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),    // 36: tidemark.v1.GetRoutesResponse
+	(*SealChange)(nil),           // 9: tidemark.v1.SealChange
+	(*PurgeOptions)(nil),         // 10: tidemark.v1.PurgeOptions
+	(*WriteResponse)(nil),        // 11: tidemark.v1.WriteResponse
+	(*Row)(nil),                  // 12: tidemark.v1.Row
+	(*GetRequest)(nil),           // 13: tidemark.v1.GetRequest
+	(*GetResponse)(nil),          // 14: tidemark.v1.GetResponse
+	(*MultiGetRequest)(nil),      // 15: tidemark.v1.MultiGetRequest
+	(*MultiGetResponse)(nil),     // 16: tidemark.v1.MultiGetResponse
+	(*GetUsageRequest)(nil),      // 17: tidemark.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),     // 18: tidemark.v1.GetUsageResponse
+	(*ScanRequest)(nil),          // 19: tidemark.v1.ScanRequest
+	(*ScanResponse)(nil),         // 20: tidemark.v1.ScanResponse
+	(*ScanPage)(nil),             // 21: tidemark.v1.ScanPage
+	(*GetTimestampRequest)(nil),  // 22: tidemark.v1.GetTimestampRequest
+	(*GetTimestampResponse)(nil), // 23: tidemark.v1.GetTimestampResponse
+	(*Request)(nil),              // 24: tidemark.v1.Request
+	(*Response)(nil),             // 25: tidemark.v1.Response
+	(*GetRouteRequest)(nil),      // 26: tidemark.v1.GetRouteRequest
+	(*GetRouteResponse)(nil),     // 27: tidemark.v1.GetRouteResponse
+	(*RequestBatch)(nil),         // 28: tidemark.v1.RequestBatch
+	(*ResponseBatch)(nil),        // 29: tidemark.v1.ResponseBatch
+	(*Error)(nil),                // 30: tidemark.v1.Error
+	(*ReplicaDescriptor)(nil),    // 31: tidemark.v1.ReplicaDescriptor
+	(*ShardDescriptor)(nil),      // 32: tidemark.v1.ShardDescriptor
+	(*ShardRecovery)(nil),        // 33: tidemark.v1.ShardRecovery
+	(*Route)(nil),                // 34: tidemark.v1.Route
+	(*NodeAddress)(nil),          // 35: tidemark.v1.NodeAddress
+	(*GetRoutesRequest)(nil),     // 36: tidemark.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),    // 37: tidemark.v1.GetRoutesResponse
 }
 var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	7,  // 0: tidemark.v1.Precondition.if_not_purged:type_name -> tidemark.v1.PurgeMatch
@@ -2790,63 +2891,65 @@ var file_api_tidemarkpb_kv_proto_depIdxs = []int32{
 	5,  // 2: tidemark.v1.WriteRequest.mutations:type_name -> tidemark.v1.Mutation
 	2,  // 3: tidemark.v1.WriteRequest.range_deletes:type_name -> tidemark.v1.Span
 	6,  // 4: tidemark.v1.WriteRequest.precondition:type_name -> tidemark.v1.Precondition
-	9,  // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
-	4,  // 6: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
-	11, // 7: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
-	11, // 8: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 9: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
-	2,  // 10: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
-	11, // 11: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
-	2,  // 12: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 13: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
-	2,  // 14: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
-	8,  // 15: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
-	12, // 16: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
-	18, // 17: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
-	21, // 18: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
-	25, // 19: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
-	14, // 20: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
-	16, // 21: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
-	29, // 22: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
-	10, // 23: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
-	13, // 24: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
-	20, // 25: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
-	22, // 26: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
-	26, // 27: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
-	17, // 28: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
-	33, // 29: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
-	23, // 30: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
-	24, // 31: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
-	0,  // 32: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
-	33, // 33: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
-	1,  // 34: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
-	30, // 35: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	32, // 36: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
-	31, // 37: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
-	2,  // 38: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
-	33, // 39: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
-	34, // 40: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
-	8,  // 41: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
-	12, // 42: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
-	14, // 43: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
-	18, // 44: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
-	16, // 45: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
-	21, // 46: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
-	27, // 47: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
-	35, // 48: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
-	10, // 49: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
-	13, // 50: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
-	15, // 51: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
-	19, // 52: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
-	17, // 53: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
-	22, // 54: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
-	28, // 55: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
-	36, // 56: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	10, // 5: tidemark.v1.WriteRequest.purge:type_name -> tidemark.v1.PurgeOptions
+	9,  // 6: tidemark.v1.WriteRequest.seal_change:type_name -> tidemark.v1.SealChange
+	2,  // 7: tidemark.v1.SealChange.span:type_name -> tidemark.v1.Span
+	4,  // 8: tidemark.v1.PurgeOptions.fence:type_name -> tidemark.v1.Fence
+	12, // 9: tidemark.v1.GetResponse.row:type_name -> tidemark.v1.Row
+	12, // 10: tidemark.v1.MultiGetResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 11: tidemark.v1.GetUsageRequest.span:type_name -> tidemark.v1.Span
+	2,  // 12: tidemark.v1.ScanRequest.span:type_name -> tidemark.v1.Span
+	12, // 13: tidemark.v1.ScanResponse.rows:type_name -> tidemark.v1.Row
+	2,  // 14: tidemark.v1.ScanResponse.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 15: tidemark.v1.ScanPage.remaining_span:type_name -> tidemark.v1.Span
+	2,  // 16: tidemark.v1.GetTimestampRequest.spans:type_name -> tidemark.v1.Span
+	8,  // 17: tidemark.v1.Request.write:type_name -> tidemark.v1.WriteRequest
+	13, // 18: tidemark.v1.Request.get:type_name -> tidemark.v1.GetRequest
+	19, // 19: tidemark.v1.Request.scan:type_name -> tidemark.v1.ScanRequest
+	22, // 20: tidemark.v1.Request.get_timestamp:type_name -> tidemark.v1.GetTimestampRequest
+	26, // 21: tidemark.v1.Request.get_route:type_name -> tidemark.v1.GetRouteRequest
+	15, // 22: tidemark.v1.Request.multi_get:type_name -> tidemark.v1.MultiGetRequest
+	17, // 23: tidemark.v1.Request.get_usage:type_name -> tidemark.v1.GetUsageRequest
+	30, // 24: tidemark.v1.Response.error:type_name -> tidemark.v1.Error
+	11, // 25: tidemark.v1.Response.write:type_name -> tidemark.v1.WriteResponse
+	14, // 26: tidemark.v1.Response.get:type_name -> tidemark.v1.GetResponse
+	21, // 27: tidemark.v1.Response.scan:type_name -> tidemark.v1.ScanPage
+	23, // 28: tidemark.v1.Response.get_timestamp:type_name -> tidemark.v1.GetTimestampResponse
+	27, // 29: tidemark.v1.Response.get_route:type_name -> tidemark.v1.GetRouteResponse
+	18, // 30: tidemark.v1.Response.get_usage:type_name -> tidemark.v1.GetUsageResponse
+	34, // 31: tidemark.v1.GetRouteResponse.route:type_name -> tidemark.v1.Route
+	24, // 32: tidemark.v1.RequestBatch.requests:type_name -> tidemark.v1.Request
+	25, // 33: tidemark.v1.ResponseBatch.responses:type_name -> tidemark.v1.Response
+	0,  // 34: tidemark.v1.Error.code:type_name -> tidemark.v1.ErrorCode
+	34, // 35: tidemark.v1.Error.routes:type_name -> tidemark.v1.Route
+	1,  // 36: tidemark.v1.ReplicaDescriptor.role:type_name -> tidemark.v1.ReplicaRole
+	31, // 37: tidemark.v1.ShardDescriptor.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	33, // 38: tidemark.v1.ShardDescriptor.lineage:type_name -> tidemark.v1.ShardRecovery
+	32, // 39: tidemark.v1.Route.shard:type_name -> tidemark.v1.ShardDescriptor
+	2,  // 40: tidemark.v1.GetRoutesRequest.span:type_name -> tidemark.v1.Span
+	34, // 41: tidemark.v1.GetRoutesResponse.routes:type_name -> tidemark.v1.Route
+	35, // 42: tidemark.v1.GetRoutesResponse.nodes:type_name -> tidemark.v1.NodeAddress
+	8,  // 43: tidemark.v1.KeyValue.Write:input_type -> tidemark.v1.WriteRequest
+	13, // 44: tidemark.v1.KeyValue.Get:input_type -> tidemark.v1.GetRequest
+	15, // 45: tidemark.v1.KeyValue.MultiGet:input_type -> tidemark.v1.MultiGetRequest
+	19, // 46: tidemark.v1.KeyValue.Scan:input_type -> tidemark.v1.ScanRequest
+	17, // 47: tidemark.v1.KeyValue.GetUsage:input_type -> tidemark.v1.GetUsageRequest
+	22, // 48: tidemark.v1.KeyValue.GetTimestamp:input_type -> tidemark.v1.GetTimestampRequest
+	28, // 49: tidemark.v1.KeyValue.Stream:input_type -> tidemark.v1.RequestBatch
+	36, // 50: tidemark.v1.KeyValue.GetRoutes:input_type -> tidemark.v1.GetRoutesRequest
+	11, // 51: tidemark.v1.KeyValue.Write:output_type -> tidemark.v1.WriteResponse
+	14, // 52: tidemark.v1.KeyValue.Get:output_type -> tidemark.v1.GetResponse
+	16, // 53: tidemark.v1.KeyValue.MultiGet:output_type -> tidemark.v1.MultiGetResponse
+	20, // 54: tidemark.v1.KeyValue.Scan:output_type -> tidemark.v1.ScanResponse
+	18, // 55: tidemark.v1.KeyValue.GetUsage:output_type -> tidemark.v1.GetUsageResponse
+	23, // 56: tidemark.v1.KeyValue.GetTimestamp:output_type -> tidemark.v1.GetTimestampResponse
+	29, // 57: tidemark.v1.KeyValue.Stream:output_type -> tidemark.v1.ResponseBatch
+	37, // 58: tidemark.v1.KeyValue.GetRoutes:output_type -> tidemark.v1.GetRoutesResponse
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_tidemarkpb_kv_proto_init() }
@@ -2860,7 +2963,7 @@ func file_api_tidemarkpb_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tidemarkpb_kv_proto_rawDesc), len(file_api_tidemarkpb_kv_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -59,11 +59,11 @@ type PurgesClient interface {
 	// ScanVersions returns one page of the versions that a hold or the history keeps, deleted ones included.
 	ScanVersions(ctx context.Context, in *ScanVersionsRequest, opts ...grpc.CallOption) (*ScanVersionsResponse, error)
 	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
-	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
+	// there are resolved. It applies to the whole span or to none of it.
 	CreateSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 	// ListSeals returns one page of the sealed keys of a span.
 	ListSeals(ctx context.Context, in *ListSealsRequest, opts ...grpc.CallOption) (*ListSealsResponse, error)
-	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
+	// RemoveSeal ends the seals of the request's owner, or without one all seals, in the whole span or in none of it.
 	RemoveSeal(ctx context.Context, in *SealRequest, opts ...grpc.CallOption) (*SealResponse, error)
 	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
 	GetFence(ctx context.Context, in *GetFenceRequest, opts ...grpc.CallOption) (*Fence, error)
@@ -232,11 +232,11 @@ type PurgesServer interface {
 	// ScanVersions returns one page of the versions that a hold or the history keeps, deleted ones included.
 	ScanVersions(context.Context, *ScanVersionsRequest) (*ScanVersionsResponse, error)
 	// CreateSeal makes every write that puts a key of the span fail with SEALED. It returns once the puts in progress
-	// there are resolved. After a failure, any part of the span may be sealed; repeat the call.
+	// there are resolved. It applies to the whole span or to none of it.
 	CreateSeal(context.Context, *SealRequest) (*SealResponse, error)
 	// ListSeals returns one page of the sealed keys of a span.
 	ListSeals(context.Context, *ListSealsRequest) (*ListSealsResponse, error)
-	// RemoveSeal unseals every key of the span. After a failure, any part of it may be unsealed; repeat the call.
+	// RemoveSeal ends the seals of the request's owner, or without one all seals, in the whole span or in none of it.
 	RemoveSeal(context.Context, *SealRequest) (*SealResponse, error)
 	// GetFence returns the fence for one change of a hold, seal, setting, role, node or shard.
 	GetFence(context.Context, *GetFenceRequest) (*Fence, error)

@@ -79,6 +79,9 @@ func (request *WriteRequest) GetHomeKey() []byte {
 	if request.Precondition != nil {
 		return request.Precondition.Key
 	}
+	if request.SealChange != nil {
+		return request.SealChange.Span.GetStart()
+	}
 	if position := int(request.HomePosition); position > 0 && position <= len(request.Mutations) && len(request.RangeDeletes) == 0 {
 		return request.Mutations[position-1].Key
 	}

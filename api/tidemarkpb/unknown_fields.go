@@ -67,6 +67,9 @@ func (write *WriteRequest) discardUnknownFields() {
 	if write.Purge != nil {
 		DiscardUnknownFields(write.Purge.ProtoReflect())
 	}
+	if write.SealChange != nil {
+		DiscardUnknownFields(write.SealChange.ProtoReflect())
+	}
 }
 
 func discardUnknownSpanFields(spans ...*Span) {

@@ -82,6 +82,9 @@ func (request *Request) Validate() *Error {
 
 // Validate returns an INVALID_ARGUMENT error if the write breaks a limit, or nil.
 func (request *WriteRequest) Validate() *Error {
+	if request.SealChange != nil {
+		return newInvalidError("seal_change is set, but only nodes may set it; call CreateSeal or RemoveSeal")
+	}
 	if len(request.Mutations)+len(request.RangeDeletes) == 0 {
 		return newInvalidError("write has 0 mutations and 0 range_deletes, expected at least 1 of either")
 	}

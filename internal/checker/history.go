@@ -72,6 +72,8 @@ type Write struct {
 	Commit  uint64
 	// SealsSpans marks a purge with a seal, and IsRefusedBySeal a write that failed as sealed. Only Check uses them.
 	SealsSpans, IsRefusedBySeal bool
+	// HasFence is that of a SealChange, for a purge with a seal.
+	HasFence bool
 }
 
 // Row is one row that a read returned.

@@ -10,8 +10,11 @@ type SealChange struct {
 	StartTime, EndTime time.Duration
 	Span               Span
 	IsRemoval          bool
-	// Unless IsAcknowledged is set, the call may change any part of the span at any later time.
-	IsAcknowledged bool
+	// Owner is empty for a seal without one, and for a removal of all seals.
+	Owner string
+	// Unless IsAcknowledged is set, the call may take effect at any later time. HasFence is set if it has ended and all
+	// of its attempts had a fence, so that it reverses no later call.
+	IsAcknowledged, HasFence bool
 	// Timestamp is the one that a creation returned.
 	Timestamp uint64
 }
@@ -25,8 +28,10 @@ func (checker *Checker) checkSeals(history History) {
 	for _, write := range history.Writes {
 		for _, span := range write.RangeDeletes {
 			if write.SealsSpans && write.Outcome != OutcomeNotApplied {
-				isAcknowledged := write.Outcome == OutcomeAcknowledged
-				changes = append(changes, SealChange{write.StartTime, write.EndTime, span, false, isAcknowledged, write.Cutoff})
+				changes = append(changes, SealChange{
+					StartTime: write.StartTime, EndTime: write.EndTime, Span: span, Timestamp: write.Cutoff,
+					IsAcknowledged: write.Outcome == OutcomeAcknowledged, HasFence: write.HasFence,
+				})
 			}
 		}
 	}
@@ -63,20 +68,24 @@ func (checker *Checker) checkSeals(history History) {
 func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.Duration) bool {
 	sealsKey := !seal.IsRemoval && seal.IsAcknowledged && seal.Span.containsKey(key)
 	return sealsKey && !slices.ContainsFunc(changes, func(other SealChange) bool {
-		return other.IsRemoval && other.Span.containsKey(key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
+		return other.removesSeal(seal, key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
 	})
 }
 
 // mayBeSealed reports whether key can have been sealed at some time from startTime to endTime.
 func (changes sealHistory) mayBeSealed(key string, startTime, endTime time.Duration) bool {
 	return slices.ContainsFunc(changes, func(seal SealChange) bool {
-		removesSeal := func(other SealChange) bool {
-			return other.IsRemoval && other.Span.containsKey(key) && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
+		endsSeal := func(other SealChange) bool {
+			return other.removesSeal(seal, key) && other.IsAcknowledged && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
 		}
-		return !seal.IsRemoval && seal.Span.containsKey(key) && seal.StartTime <= endTime && !slices.ContainsFunc(changes, removesSeal)
+		return !seal.IsRemoval && seal.Span.containsKey(key) && seal.StartTime <= endTime && !slices.ContainsFunc(changes, endsSeal)
 	})
 }
 
 func (change SealChange) endsBefore(startTime time.Duration) bool {
-	return change.IsAcknowledged && change.EndTime < startTime
+	return (change.IsAcknowledged || change.HasFence) && change.EndTime < startTime
+}
+
+func (change SealChange) removesSeal(seal SealChange, key string) bool {
+	return change.IsRemoval && change.Span.containsKey(key) && (change.Owner == "" || change.Owner == seal.Owner)
 }

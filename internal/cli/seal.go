@@ -24,16 +24,20 @@ func newSealCommand(app *app) *cobra.Command {
 	command.AddCommand(
 		newSealSubcommand(app, "create SPAN", "Seal a span, and wait for the puts that are in progress there", true, app.createSeal),
 		newSealSubcommand(app, "list [SPAN]", "List the sealed keys", false, app.listSeals),
-		newSealSubcommand(app, "remove SPAN", "Unseal every key of a span", true, app.removeSeal))
+		newSealSubcommand(app, "remove SPAN", "Unseal every key of a span, or end only one owner's seals", true, app.removeSeal))
 	return command
 }
 
-func newSealSubcommand(app *app, usage, summary string, isChange bool, run func(context.Context, *client.Client, keyspan.Span) error,
+func newSealSubcommand(app *app, usage, summary string, isChange bool,
+	run func(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) error,
 ) *cobra.Command {
-	spans := spanFlags{requiresSeparator: isChange}
+	spans, owner := spanFlags{requiresSeparator: isChange}, ""
 	command := &cobra.Command{
 		Use: usage, Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if command.Flags().Changed("owner") && owner == "" {
+				return newInputError("--owner is empty, expected 1 to %d bytes", pb.MaxSealOwnerBytes)
+			}
 			var span keyspan.Span
 			if isChange || !spans.isEmpty() {
 				if span, err = spans.getSpan(app); err != nil {
@@ -44,10 +48,13 @@ func newSealSubcommand(app *app, usage, summary string, isChange bool, run func(
 			if err != nil {
 				return err
 			}
-			return run(command.Context(), cluster, span)
+			return run(command.Context(), cluster, span, owner)
 		},
 	}
 	spans.addTo(command)
+	if isChange {
+		command.Flags().StringVar(&owner, "owner", "", "the `name` of a seal that is created and removed without changing the others")
+	}
 	return command
 }
 
@@ -58,18 +65,15 @@ type sealRecord struct {
 	Timestamp client.Timestamp `json:"timestamp,string,omitzero"`
 }
 
-// warnOfPartialSeal returns err, after saying what an interrupted change of seals leaves.
-func (app *app) warnOfPartialSeal(err error) error {
-	if code := getExitCode(err); code == exitUnavailable || code == exitOutcomeUnknown {
-		app.printProgress("Any part of the span may be sealed. Run the command again to complete it.")
+func (app *app) createSeal(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) (err error) {
+	var timestamp client.Timestamp
+	if owner == "" {
+		timestamp, err = cluster.CreateSeal(ctx, toClientSpan(span))
+	} else {
+		timestamp, err = cluster.CreateOwnedSeal(ctx, toClientSpan(span), owner)
 	}
-	return err
-}
-
-func (app *app) createSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
-	timestamp, err := cluster.CreateSeal(ctx, toClientSpan(span))
 	if err != nil {
-		return app.warnOfPartialSeal(err)
+		return err
 	}
 	return app.printResult(sealRecord{app.makeSpanRecord(pb.NewSpan(span)), "sealed", timestamp}, func(writer io.Writer) {
 		printRow(writer, "Sealed:", app.formatSpan(span))
@@ -77,16 +81,22 @@ func (app *app) createSeal(ctx context.Context, cluster *client.Client, span key
 	})
 }
 
-func (app *app) removeSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
-	if err := cluster.RemoveSeal(ctx, toClientSpan(span)); err != nil {
-		return app.warnOfPartialSeal(err)
+func (app *app) removeSeal(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) (err error) {
+	label := "Unsealed:"
+	if owner == "" {
+		err = cluster.RemoveSeal(ctx, toClientSpan(span))
+	} else {
+		label, err = "Removed the owner's seals in:", cluster.RemoveOwnedSeal(ctx, toClientSpan(span), owner)
+	}
+	if err != nil {
+		return err
 	}
 	return app.printResult(sealRecord{Span: app.makeSpanRecord(pb.NewSpan(span)), State: "removed"}, func(writer io.Writer) {
-		printRow(writer, "Unsealed:", app.formatSpan(span))
+		printRow(writer, label, app.formatSpan(span))
 	})
 }
 
-func (app *app) listSeals(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
+func (app *app) listSeals(ctx context.Context, cluster *client.Client, span keyspan.Span, _ string) error {
 	seals, err := cluster.ListSeals(ctx, toClientSpan(span))
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ type commit struct {
 
 func (led *ledShard) startCommit(pending *shard.PendingWrite) {
 	request := pending.Request
-	commit := &commit{led: led, request: request, mutations: slices.Clone(request.Mutations), rangeDeletes: convertSpans(request.RangeDeletes)}
+	commit := &commit{led: led, request: request, mutations: slices.Clone(request.Mutations), rangeDeletes: convertSpans(shardpb.ListSpans(request))}
 	slices.SortFunc(commit.mutations, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 	led.commits[pending.GetRequestID()] = commit
 	led.coordinator.stats.ActiveCrossShardCount++
@@ -105,11 +105,11 @@ func (commit *commit) prepare(pending *shard.PendingWrite, home *pb.ShardDescrip
 
 // finishPrepare decides. A sealing write first waits for the puts that were prepared before it, so that it commits above them.
 func (commit *commit) finishPrepare(highestPrepare hlc.Timestamp, failure *pb.Error) {
-	if failure != nil || !shardpb.IsSealing(commit.request) {
+	if failure != nil || !shardpb.AddsSeals(commit.request) {
 		commit.decide(highestPrepare, failure)
 		return
 	}
-	commit.beginStep(prepareTimeout).waitForPreparedPuts(commit.request.RangeDeletes, hlc.MaxTimestamp, func(highest hlc.Timestamp, failure *pb.Error) {
+	commit.beginStep(prepareTimeout).waitForPreparedPuts(shardpb.ListSpans(commit.request), hlc.MaxTimestamp, func(highest hlc.Timestamp, failure *pb.Error) {
 		commit.decide(max(highestPrepare, highest), failure)
 	})
 }
@@ -133,6 +133,9 @@ func (commit *commit) findFirstKey(region keyspan.Span) (key []byte, isFound boo
 
 // clipWrite returns the part of the write in span, in time that does not grow with the other parts.
 func (commit *commit) clipWrite(span keyspan.Span) *pb.WriteRequest {
+	if commit.request.SealChange != nil {
+		return shardpb.ClipWrite(commit.request, span)
+	}
 	endIndex := len(commit.mutations)
 	if !span.IsUnbounded() {
 		endIndex = commit.findMutationIndex(span.End)
@@ -209,8 +212,8 @@ func (commit *commit) orderParticipants(pending *shard.PendingWrite, home *pb.Sh
 		commit.resolveParts(commit.beginStep(0), pending, listAllKeys(), func() { commit.finish(result) })
 	}
 	commit.proposeOnShards(commit.beginStep(0), homeSpan.ListKeysOutside(), buildCommand, func(unresolved hlc.Timestamp, _ *pb.Error) {
-		// A fence that follows the answer must be above every seal, or the next removal would be refused.
-		if shardpb.IsSealing(commit.request) {
+		// A fence that follows the answer must be above the change on every shard, or the next opposite one would be refused.
+		if shardpb.ChangesSeals(commit.request) {
 			resolveAll()
 			return
 		}

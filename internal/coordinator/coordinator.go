@@ -51,8 +51,6 @@ type Options struct {
 	Routes, DirectoryRoutes *routing.Cache
 	// ServeForUser is Store.Serve for a request that another node forwards on behalf of user.
 	ServeForUser func(user string, request *pb.Request, respond Responder)
-	// AdmitSealChange checks a forwarded change of seals by user. Revocations wait for the call of release.
-	AdmitSealChange func(user string, spans []*pb.Span) (release func(), failure *pb.Error)
 }
 
 // Stats counts a coordinator's work.

@@ -40,8 +40,6 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.finish(&coordinatorpb.ShardResponse{Error: handler.newWrongShardError()})
 	case request.Request != nil:
 		handler.serveRequest()
-	case request.Command.GetChangeSeals() != nil && request.Principal != "":
-		handler.changeSealsForUser()
 	case request.Command != nil:
 		handler.proposeCommand()
 	case request.GetReadTimestamp:

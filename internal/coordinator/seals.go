@@ -10,7 +10,6 @@ import (
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // A page of ListSeals, and each shard's part of it, ends once it reaches one of these.
@@ -18,16 +17,6 @@ const (
 	maxSealPageBytes      = 64 << 10
 	maxSealPageShardCount = 128
 )
-
-// LogSealChange calls done once every shard of change's spans has applied it, with the highest of their timestamps.
-// After a failure, any of the shards may have applied it. ABORTED means that it needs a later fence.
-func (coordinator *Coordinator) LogSealChange(user string, change *shardpb.ChangeSeals, done func(hlc.Timestamp, *pb.Error)) {
-	job := &job{coordinator: coordinator, principal: user, timeout: requestTimeout}
-	job.visitSpans(change.Spans, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
-		part := &shardpb.ChangeSeals{Spans: spans, IsRemoval: change.IsRemoval, Fence: change.Fence, RecordsSpans: change.IsRemoval}
-		return &coordinatorpb.ShardRequest{Command: &shardpb.Command{Kind: &shardpb.Command_ChangeSeals{ChangeSeals: part}}}
-	}, done)
-}
 
 // WaitForPreparedPuts calls done once every put in spans that was prepared at or below through is resolved,
 // with a timestamp at or above their commit timestamps.
@@ -65,21 +54,6 @@ func (job *job) visitSpans(spans []*pb.Span, buildRequest func([]*pb.Span) *coor
 		job.isCancelled = true
 		done(highest, failure)
 	})
-}
-
-// changeSealsForUser checks the user again, because a revocation may have completed while the request was in the network.
-func (handler *shardHandler) changeSealsForUser() {
-	request, respond := handler.request, handler.respond
-	release, failure := handler.coordinator.options.AdmitSealChange(request.Principal, request.Command.GetChangeSeals().Spans)
-	if failure != nil {
-		handler.finish(&coordinatorpb.ShardResponse{Error: failure})
-		return
-	}
-	handler.respond = func(response *coordinatorpb.ShardResponse) {
-		respond(response)
-		release()
-	}
-	handler.proposeCommand()
 }
 
 func (handler *shardHandler) checkPreparedPuts(state *shard.State) *coordinatorpb.ShardResponse {
@@ -141,6 +115,12 @@ func (handler *shardHandler) listSeals(state *shard.State) *coordinatorpb.ShardR
 		}
 		span := pb.NewSpan(seal.Span)
 		response.Seals, byteCount = append(response.Seals, span), byteCount+span.SizeVT()
+	}
+	// The page's receiver sorts and joins the seals.
+	for seal := range state.OwnedSealKeys.ListSeals(handler.request.ListSeals.GetKeySpan()) {
+		if part := seal.Intersect(keyspan.Span{End: response.CoveredEnd}); !part.IsEmpty() {
+			response.Seals = append(response.Seals, pb.NewSpan(part))
+		}
 	}
 	return response
 }

@@ -36,7 +36,7 @@ func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Resp
 	write := &pb.WriteRequest{
 		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence,
 		Mutations: original.Mutations, RangeDeletes: original.RangeDeletes, Cutoff: cutoff,
-		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition,
+		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition, SealChange: original.SealChange,
 	}
 	if original.Id == nil {
 		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: uint64(coordinator.options.Clock.GetPhysicalTime())}

@@ -103,9 +103,6 @@ func Start(config Config) (*Node, error) {
 		ServeForUser: func(user string, request *pb.Request, respond store.Responder) {
 			node.Access.Serve(user, request, respond, node.Store.Serve)
 		},
-		AdmitSealChange: func(user string, spans []*pb.Span) (func(), *pb.Error) {
-			return node.Access.AdmitSealChange(user, spans)
-		},
 	})
 	node.Directory, err = directory.Open(directory.Options{
 		ClusterID: config.Identity.ClusterID, NodeID: nodeID, Address: config.Address, Zone: config.Zone,

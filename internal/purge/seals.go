@@ -1,7 +1,6 @@
 package purge
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
@@ -10,30 +9,35 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
-	"github.com/wilvane/tidemark/internal/shard/shardpb"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
-// sealCutoffTimeout replaces the cutoff timeout. A late cutoff covers no further put of a sealed span.
-const sealCutoffTimeout = 10 * time.Second
+const (
+	// sealCutoffTimeout replaces the cutoff timeout. A late cutoff covers no further put of a sealed span.
+	sealCutoffTimeout = 10 * time.Second
+	// One attempt of a change of seals ends after maxSealAbortCount aborts. The delay after each grows by sealAbortBackoff.
+	maxSealAbortCount = 8
+	sealAbortBackoff  = 20 * time.Millisecond
+)
 
-// sealChange logs one change of seals on all of its shards. journal/seals.md has the design.
+// sealChange serves one attempt of a change of seals, which is one write that its home shard commits or aborts as a whole.
+// journal/seals.md has the design.
 //
-// A delayed attempt must not reverse a change that follows its call. Its fence is a default cutoff that the caller fixed
-// first, so whatever follows the call is logged above the fence, and the shards refuse the attempt. For a request without
-// one, the node fixes a fence, and only then checks that the call has no result yet. It never fixes a second one, because
-// the caller may have gone.
+// Every attempt of a call derives the same series of request IDs, and uses one only after the previous one has aborted.
+// The call therefore commits at most once.
 type sealChange struct {
-	service   *Service
-	isRemoval bool
-	// write has the spans as its range deletes. Its ID, if set, has a result before the call is acknowledged.
-	write *pb.WriteRequest
-	// Either done gets a timestamp at or above every put in the sealed spans, or respond gets a failure or the ID's result.
-	done           func(hlc.Timestamp)
-	respond        store.Responder
-	fence          uint64
-	hasCallerFence bool
+	service *Service
+	user    string
+	request *pb.SealRequest
+	// fence is the caller's, or else the node's. hasEarlierAttempt is set if another attempt has used the first ID.
+	fence                        *pb.Fence
+	isRemoval, hasEarlierAttempt bool
+	// firstID has the sequence 1.
+	firstID    *pb.RequestId
+	abortCount int
+	done       func(*pb.SealResponse, *pb.Error)
 }
 
 // findSealCutoff returns a default cutoff of spans, or a retryable failure.
@@ -49,87 +53,66 @@ func (service *Service) findSealCutoff(spans []*pb.Span, done func(uint64, *pb.E
 	})
 }
 
-// respondIfFailed responds with failure unless that is nil, and reports whether it did.
-func (change *sealChange) respondIfFailed(failure *pb.Error) bool {
-	if failure != nil {
-		change.respond(&pb.Response{Error: failure})
+// chooseFence returns fence or, for a request without one, an implicit one at now.
+func chooseFence(fence *pb.Fence, now uint64) *pb.Fence {
+	if fence.GetToken() == 0 {
+		return &pb.Fence{Token: now, IsImplicit: true}
 	}
-	return failure != nil
+	return fence
 }
 
-// start runs the change under fence, or else under one that the node fixes now.
-func (change *sealChange) start(fence *pb.Fence) {
-	change.service.findSealCutoff(change.write.RangeDeletes, func(now uint64, failure *pb.Error) {
-		change.fence, change.hasCallerFence = cmp.Or(fence.GetToken(), now), fence.GetToken() != 0
-		switch {
-		case change.respondIfFailed(failure):
-		case change.write.Id == nil:
-			change.applyChange()
-		default:
-			change.service.options.Coordinator.FindResult(change.write, func(result *pb.Response, failure *pb.Error) {
-				if result != nil {
-					change.respond(result)
-				} else if !change.respondIfFailed(failure) {
-					change.applyChange()
-				}
-			})
-		}
-	})
+// limitImplicitFence returns the token of fence. If a node has fixed it, the request may have been delayed past later
+// calls by then, so the token is at most the time at which the caller issued id. A lower token only refuses more.
+func limitImplicitFence(fence *pb.Fence, id *pb.RequestId) uint64 {
+	if fence.IsImplicit && id != nil {
+		return min(fence.Token, id.Timestamp)
+	}
+	return fence.Token
 }
 
-func (change *sealChange) applyChange() {
-	change.logChange(func(logged hlc.Timestamp) {
-		if change.isRemoval {
-			change.done(logged)
+// tryID continues with the ID that has sequence.
+func (change *sealChange) tryID(sequence uint64) {
+	options := &change.service.options
+	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Owner: change.request.Owner, Fence: change.fence.Token}
+	if !change.hasEarlierAttempt { // A retry has the same ID, and would otherwise never pass if the caller's clock is behind.
+		operation.Fence = limitImplicitFence(change.fence, change.request.Id)
+	}
+	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
+	write := &pb.WriteRequest{Id: id, SealChange: operation}
+	handleAnswer := func(answer *pb.Response) {
+		if answer.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ABORTED || change.abortCount == maxSealAbortCount {
+			change.finish(answer)
 			return
 		}
-		change.service.options.Coordinator.WaitForPreparedPuts(change.write.RangeDeletes, logged, func(timestamp hlc.Timestamp, failure *pb.Error) {
-			if !change.respondIfFailed(convertSealFailure(failure)) {
-				change.done(timestamp)
-			}
-		})
-	})
-}
-
-// logChange calls done once every shard has applied the change, with the highest of their timestamps, or responds.
-func (change *sealChange) logChange(done func(hlc.Timestamp)) {
-	command := &shardpb.ChangeSeals{Spans: change.write.RangeDeletes, IsRemoval: change.isRemoval, Fence: change.fence}
-	change.service.options.Coordinator.LogSealChange(change.write.Purge.GetPrincipal(), command, func(logged hlc.Timestamp, failure *pb.Error) {
+		change.abortCount++
+		backoff := routing.AddJitter(time.Duration(change.abortCount)*sealAbortBackoff, options.Random.Float64())
+		options.Loop.Schedule(backoff, func() { change.tryID(sequence + 1) })
+	}
+	options.Coordinator.FindResult(write, func(result *pb.Response, failure *pb.Error) {
 		switch {
-		case failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
-			change.handleRefusal(failure)
-		case !change.respondIfFailed(convertSealFailure(failure)):
-			done(logged)
-		}
-	})
-}
-
-func convertSealFailure(failure *pb.Error) *pb.Error {
-	if failure == nil {
-		return nil
-	}
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the span may be partly sealed; repeat the call: %s", failure.Message)
-}
-
-// handleRefusal responds after a shard has refused the fence, with the result if another attempt has completed the call.
-func (change *sealChange) handleRefusal(refusal *pb.Error) {
-	coordinator, stale := change.service.options.Coordinator, convertSealFailure(refusal)
-	if change.hasCallerFence {
-		stale = pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "%s", refusal.Message)
-	}
-	if change.write.Id == nil {
-		change.respondIfFailed(stale)
-		return
-	}
-	coordinator.FindResult(change.write, func(result *pb.Response, failure *pb.Error) {
-		switch {
-		case change.respondIfFailed(convertSealFailure(failure)):
+		case failure != nil:
+			change.finish(&pb.Response{Error: failure})
 		case result == nil:
-			change.respondIfFailed(stale)
+			options.Coordinator.Serve(&pb.Request{Write: write, Principal: change.user}, handleAnswer)
+		case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
+			change.hasEarlierAttempt = change.hasEarlierAttempt || sequence == 1
+			change.tryID(sequence + 1)
 		default:
-			change.respond(result)
+			change.finish(result)
 		}
 	})
+}
+
+func (change *sealChange) finish(result *pb.Response) {
+	switch code := result.Error.GetCode(); {
+	case result.Error == nil:
+		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp}, nil)
+	case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		code == pb.ErrorCode_ERROR_CODE_STALE_FENCE && change.fence.IsImplicit:
+		change.done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the change of seals is not confirmed; repeat the call: %s", result.Error.Message))
+	default:
+		change.done(nil, result.Error)
+	}
 }
 
 // sealAndPurge serves a purge with a seal, which is one write that its home shard commits or aborts as a whole.
@@ -141,9 +124,9 @@ func (service *Service) sealAndPurge(request *pb.WriteRequest, respond store.Res
 			return
 		}
 		write, finish := copyWrite(request, request.Id, request.LowestUnansweredSequence, now), respond // This cutoff serves only the limits.
-		if write.Purge.Fence.GetToken() == 0 {
+		if fence := chooseFence(write.Purge.Fence, now); fence.IsImplicit {
 			write.Purge = proto.CloneOf(write.Purge)
-			write.Purge.Fence = &pb.Fence{Token: now}
+			write.Purge.Fence = &pb.Fence{Token: limitImplicitFence(fence, write.Id)}
 			finish = func(response *pb.Response) { respond(hideStaleFence(write, response)) }
 		}
 		switch send := func() { service.sendPurge(write, finish) }; {
@@ -182,37 +165,26 @@ func (service *Service) IssueSealFence(spans []*pb.Span, done func(*pb.Fence, *p
 	service.findSealCutoff(spans, func(token uint64, failure *pb.Error) { done(&pb.Fence{Token: token}, failure) })
 }
 
-// ChangeSeal seals or unseals the span of a valid request for user. After a failure, any part of the span may have changed.
+// ChangeSeal seals or unseals the span of a valid request for user, on all of its shards or on none.
 func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemoval bool, done func(*pb.SealResponse, *pb.Error)) {
-	// No write is sent under the marker's ID. Cancelling it records that the call is complete.
-	marker := &pb.WriteRequest{RangeDeletes: []*pb.Span{request.Span}, Purge: &pb.PurgeOptions{Principal: user}}
-	coordinator := service.options.Coordinator
+	change := &sealChange{service: service, user: user, request: request, isRemoval: isRemoval, done: done}
+	change.firstID = service.deriveRequestID(request.Id)
 	if id := request.Id; id != nil {
 		if limit := service.options.Clock.GetPhysicalTime().Add(shard.RequestLifetime); hlc.Timestamp(id.Timestamp) > limit {
 			done(nil, newInvalidError("id.timestamp is %d, over %s ahead of the node's clock", id.Timestamp, shard.RequestLifetime))
 			return
 		}
-		operation := mustMarshal(&shardpb.ChangeSeals{Spans: marker.RangeDeletes, IsRemoval: isRemoval})
-		hash := sha256.Sum256(append(mustMarshal(id), operation...))
-		marker.Id = &pb.RequestId{ClientId: binary.LittleEndian.Uint64(hash[:]) | 1, Sequence: 1, Timestamp: id.Timestamp}
+		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval, Owner: request.Owner}
+		hash := sha256.Sum256(mustMarshal(&pb.WriteRequest{Id: id, SealChange: operation}))
+		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
 	}
-	finish := func(timestamp hlc.Timestamp, failure *pb.Error) {
-		done(&pb.SealResponse{Timestamp: uint64(timestamp)}, failure)
-	}
-	change := &sealChange{service: service, isRemoval: isRemoval, write: marker}
-	change.respond = func(response *pb.Response) {
-		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED { // Another attempt has completed the call.
-			coordinator.FindHighestTimestamp(request.Span.GetKeySpan(), finish)
-		} else {
-			finish(0, response.Error)
+	// This also keeps a change that an unavailable shard would abort from holding back puts on the others.
+	service.findSealCutoff([]*pb.Span{request.Span}, func(now uint64, failure *pb.Error) {
+		if failure != nil {
+			done(nil, failure)
+			return
 		}
-	}
-	change.done = func(timestamp hlc.Timestamp) {
-		if marker.Id == nil {
-			finish(timestamp, nil)
-		} else {
-			coordinator.CancelWrite(marker, func(_ *pb.Response, failure *pb.Error) { finish(timestamp, failure) })
-		}
-	}
-	change.start(request.Fence)
+		change.fence = chooseFence(request.Fence, now)
+		change.tryID(1)
+	})
 }

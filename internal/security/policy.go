@@ -147,6 +147,9 @@ func (policy *Policy) AuthorizeRequest(user string, request *pb.Request) *pb.Err
 			return newSpanDenial(user, "allow-large", span.GetKeySpan())
 		}
 	}
+	if change := request.Write.GetSealChange(); change != nil && !granted.seal.containsSpan(change.Span.GetKeySpan()) {
+		return newSpanDenial(user, "seal", change.Span.GetKeySpan())
+	}
 	// The outcome of a precondition reveals the key's existence and timestamp.
 	if precondition := request.Write.GetPrecondition(); precondition != nil && !granted.read.containsKey(precondition.Key) {
 		return newKeyDenial(user, "read", precondition.Key)

@@ -30,15 +30,17 @@ func (server *Server) issueFence(ctx context.Context, sealSpans []*pb.Span) (*pb
 	if failure := (&pb.Request{GetTimestamp: &pb.GetTimestampRequest{Spans: sealSpans}}).Validate(); failure != nil {
 		return nil, failure
 	}
-	for _, span := range sealSpans {
-		if server.authorizer == nil {
-			break
-		}
-		if denial := server.authorizer.AuthorizeSeal(getCaller(ctx), span.GetKeySpan()); denial != nil {
-			return nil, denial
-		}
+	if denial := server.authorizeSeals(getCaller(ctx), sealSpans); denial != nil {
+		return nil, denial
 	}
 	return callOnLoop(ctx, server, func(done func(*pb.Fence, *pb.Error)) { server.node.Purges.IssueSealFence(sealSpans, done) })
+}
+
+func (server *Server) authorizeSeals(caller Caller, spans []*pb.Span) (denial *pb.Error) {
+	for index := 0; server.authorizer != nil && index < len(spans) && denial == nil; index++ {
+		denial = server.authorizer.AuthorizeSeal(caller, spans[index].GetKeySpan())
+	}
+	return denial
 }
 
 // interceptChange fences a change. One without a fence gets one, and is dropped if its caller has gone by then.
@@ -49,7 +51,7 @@ func (server *Server) interceptChange(ctx context.Context, request any, info *gr
 		return server.handleAwaited(ctx, request, method, handle)
 	}
 	if token := (*field).GetToken(); token != 0 {
-		return server.runChange(ctx, request, token, method, handle)
+		return server.runChange(ctx, request, &pb.Fence{Token: token}, method, handle)
 	}
 	if validated, hasValidation := request.(interface{ Validate() *pb.Error }); hasValidation {
 		if failure := validated.Validate(); failure != nil {
@@ -64,25 +66,44 @@ func (server *Server) interceptChange(ctx context.Context, request any, info *gr
 		if err := ctx.Err(); err != nil {
 			return nil, status.FromContextError(err).Err()
 		}
-		response, err := server.runChange(ctx, request, fence.Token, method, handle)
+		identified, _ := request.(interface{ GetId() *pb.RequestId })
+		fence.IsImplicit = identified != nil && identified.GetId() != nil // The caller then decides whether to try again.
+		response, err := server.runChange(ctx, request, fence, method, handle)
 		if pb.GetErrorCode(err) != pb.ErrorCode_ERROR_CODE_STALE_FENCE {
 			return response, err
-		}
-		if write, isWrite := request.(*pb.WriteRequest); isWrite && write.Id != nil { // The ID was cancelled.
-			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "%v; retry with a new ID", err)
 		}
 	}
 }
 
-// runChange runs a copy of request under token. The directory refuses it unless the roles that authorized it are current,
+// serveUnfencedPurge fixes the fence of a stream's purge with a seal, and drops the purge if the stream has ended by then.
+func (call *streamCall) serveUnfencedPurge(request *pb.Request) {
+	stream, server := call.stream, call.stream.server
+	if denial := server.authorizeSeals(stream.caller, request.Write.RangeDeletes); denial != nil {
+		call.queueResponse(&pb.Response{Error: denial})
+		return
+	}
+	server.node.Purges.IssueSealFence(request.Write.RangeDeletes, func(fence *pb.Fence, failure *pb.Error) {
+		if stream.isClosed.Load() {
+			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream of a purge without a fence has ended")
+		}
+		if failure != nil {
+			call.queueResponse(&pb.Response{Error: failure})
+			return
+		}
+		request.Write.Purge.Fence = &pb.Fence{Token: fence.Token, IsImplicit: true}
+		server.serve(request, call.queueResponse)
+	})
+}
+
+// runChange runs a copy of request under fence. The directory refuses it unless the roles that authorized it are current,
 // so it cannot follow its caller's revocation. After any other change of the roles, it is authorized and run again.
-func (server *Server) runChange(ctx context.Context, request any, token uint64, method string, handle grpc.UnaryHandler) (any, error) {
+func (server *Server) runChange(ctx context.Context, request any, fence *pb.Fence, method string, handle grpc.UnaryHandler) (any, error) {
 	caller, gate := getCaller(ctx), server.node.Access
 	for {
 		attempt := proto.Clone(request.(proto.Message))
 		field, sealSpans := pb.FindFenceField(attempt)
 		if len(sealSpans) > 0 { // The shards' leaders check the roles.
-			*field = &pb.Fence{Token: token}
+			*field = fence
 			return handle(ctx, attempt)
 		}
 		*field = nil
@@ -91,7 +112,7 @@ func (server *Server) runChange(ctx context.Context, request any, token uint64, 
 			return nil, err
 		}
 		rolesSequence := gate.GetRolesSequence(caller.Name)
-		*field = &pb.Fence{Token: token, RequestHash: uint32(xxhash.Sum64String(method + caller.Name + string(encoded))), RolesSequence: rolesSequence}
+		*field = &pb.Fence{Token: fence.Token, RequestHash: uint32(xxhash.Sum64String(method + caller.Name + string(encoded))), RolesSequence: rolesSequence}
 		if denial := server.authorizeMethod(caller, method); denial != nil {
 			return nil, denial
 		}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -21,8 +22,9 @@ import (
 //
 // A write with one participant needs no Resolve: Order and Finish apply the two parts.
 //
-// A sealing part holds back the puts and the removals of seals in its spans, and its Resolve adds the seal. The
-// coordinator waits for the puts that were prepared earlier before it decides, so every put is below the commit timestamp.
+// A sealing part adds or removes seals with its Resolve. Until then it holds back the opposite changes of its spans, and the
+// puts whose result it would change. Before the coordinator decides to add a seal, it waits for the puts that were
+// prepared earlier, so every put is below the commit timestamp.
 
 func (machine *Machine) beginCrossShardWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) *PendingWrite {
 	pending := &PendingWrite{Request: request, Timestamp: uint64(timestamp)}
@@ -45,12 +47,12 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 	}
 	if state, part := &machine.state, prepare.GetPart(); state.FindPrepared(id) == nil {
 		switch {
+		case state.CheckSealConflict(part) != nil: // Waiting could deadlock: the change of seals waits for this write's other parts.
+			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED})
 		case state.putsSealedKey(part):
 			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED})
-		case state.putsKeyOfSealingPart(part): // Waiting could deadlock: the purge waits for this write's other parts.
-			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_ABORTED})
 		default:
-			result.Error = state.checkSealFence(part)
+			result.Error = cmp.Or(state.checkSealFence(part), state.checkOwnedSealCount(part.GetSealChange()))
 		}
 		if result.Error != nil {
 			return
@@ -77,7 +79,7 @@ func (machine *Machine) preparePart(prepare *shardpb.Prepare, timestamp hlc.Time
 			Part: part, HomeKey: prepare.HomeKey, Timestamp: uint64(timestamp), PendingTimestamp: prepare.PendingTimestamp,
 			ConflictsWithReusedId: prepare.ConflictsWithReusedId,
 		}).SortPart())
-		if shardpb.IsSealing(part) {
+		if shardpb.ChangesSeals(part) {
 			machine.state.indexSealingParts()
 		}
 	}
@@ -159,9 +161,9 @@ func (machine *Machine) applyResolve(resolve *shardpb.Resolve) {
 	}
 	machine.ownRecords()
 	removeRecord(&machine.state.Prepared, &machine.state.preparedIDs, id)
-	if state := &machine.state; shardpb.IsSealing(prepared.Part) {
+	if state := &machine.state; shardpb.ChangesSeals(prepared.Part) {
 		if state.indexSealingParts(); isCommitted {
-			state.Seals = state.Seals.AddSpans(state.clipSpans(prepared.Part.RangeDeletes), state.HighestTimestamp)
+			state.resolveSeals(prepared.Part)
 		}
 	}
 }

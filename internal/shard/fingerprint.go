@@ -37,6 +37,9 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 	if request.Purge.GetSeal() {
 		sums.operations += hashOperation('s', 0, 0)
 	}
+	if change := request.SealChange; change != nil { // Its node derives the ID from the rest of the change.
+		sums.operations += hashOperation('S', xxhash.Sum64(change.Span.GetStart()), xxhash.Sum64(change.Span.GetEnd()))
+	}
 	if name := request.Purge.GetName(); name != "" {
 		sums.operations += hashOperation('n', xxhash.Sum64String(name), 0)
 	}

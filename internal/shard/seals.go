@@ -11,7 +11,7 @@ import (
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
-// applyChangeSeals refuses a change that would reverse one logged after its fence, because it may be a delayed duplicate.
+// applyChangeSeals applies a command that only older releases logged. It refuses a change that would reverse one logged after its fence.
 func (state *State) applyChangeSeals(change *shardpb.ChangeSeals, timestamp hlc.Timestamp) *pb.Error {
 	spans := state.clipSpans(change.Spans)
 	switch fence := hlc.Timestamp(change.Fence); {
@@ -43,11 +43,37 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 	return keyspan.Merge(clipped)
 }
 
-// checkSealFence refuses a sealing write or part that would reverse a removal logged after its fence.
+// resolveSeals applies the committed part of a write that changes seals.
+func (state *State) resolveSeals(part *pb.WriteRequest) {
+	spans, owner, timestamp := state.clipSpans(shardpb.ListSpans(part)), part.SealChange.GetOwner(), state.HighestTimestamp
+	switch {
+	case !shardpb.AddsSeals(part):
+		if owner == "" {
+			state.Seals = state.Seals.RemoveSpans(spans)
+		}
+		state.setOwnedSeals(subtractOwnedSeals(state.OwnedSeals, owner, spans[0]))
+		state.recordSealRemovals(spans, timestamp)
+	case owner == "":
+		state.Seals = state.Seals.AddSpans(spans, timestamp)
+	default:
+		state.setOwnedSeals(append(subtractOwnedSeals(state.OwnedSeals, owner, spans[0]), newOwnedSeal(owner, spans[0], uint64(timestamp))))
+	}
+}
+
+// checkSealFence refuses a write or part that would reverse a change of seals logged after its fence, because it may be delayed.
 func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
-	fence := hlc.Timestamp(request.GetPurge().GetFence().GetToken())
-	if shardpb.IsSealing(request) && state.hasSealRemovalAfter(state.clipSpans(request.RangeDeletes), fence) {
-		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
+	if !shardpb.ChangesSeals(request) {
+		return nil
+	}
+	spans, change := state.clipSpans(shardpb.ListSpans(request)), request.SealChange
+	fence := hlc.Timestamp(max(request.Purge.GetFence().GetToken(), change.GetFence()))
+	switch {
+	case shardpb.AddsSeals(request):
+		if state.hasSealRemovalAfter(spans, fence) {
+			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
+		}
+	case change.Owner == "" && state.hasSealAfter(spans, fence), state.hasOwnedSealAfter(change.Owner, change.Span.GetKeySpan(), fence):
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has added a seal since timestamp %d", state.Descriptor.Id, fence)
 	}
 	return nil
 }
@@ -56,35 +82,52 @@ func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 func (state *State) indexSealingParts() {
 	state.sealingParts = nil
 	for _, prepared := range state.Prepared {
-		if shardpb.IsSealing(prepared.Part) {
+		if shardpb.ChangesSeals(prepared.Part) {
 			state.sealingParts = append(state.sealingParts, prepared)
 		}
 	}
 }
 
-// HasSealingPart reports whether an unresolved purge with a seal overlaps span.
+// HasSealingPart reports whether an unresolved write seals or unseals a key of span.
 func (state *State) HasSealingPart(span keyspan.Span) bool {
-	return slices.ContainsFunc(state.sealingParts, func(prepared *PreparedWrite) bool { return prepared.Overlaps(span) })
+	return state.hasSealingPartOfKind(span, false) || state.hasSealingPartOfKind(span, true)
+}
+
+func (state *State) hasSealingPartOfKind(span keyspan.Span, isRemoval bool) bool {
+	return slices.ContainsFunc(state.sealingParts, func(prepared *PreparedWrite) bool {
+		if change := prepared.Part.SealChange; change != nil {
+			return change.IsRemoval == isRemoval && change.Span.GetKeySpan().Overlaps(span)
+		}
+		return !isRemoval && prepared.Overlaps(span)
+	})
 }
 
 // NewSealingConflict returns the retryable error of a request that must wait for a sealing part.
 func (state *State) NewSealingConflict() *pb.Error {
-	return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has an unfinished purge with a seal in the span", state.Descriptor.Id)
+	return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "shard %d has an unfinished change of seals in the span", state.Descriptor.Id)
 }
 
-// CheckSealConflict returns the error of a write that must wait for a sealing part, or nil. No result is stored for
-// it, so a leader need not log the write.
+// CheckSealConflict returns the error of a write whose result depends on an unresolved change of seals, or nil.
+// No result is stored for it, so a leader need not log the write.
 func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
-	if state.putsKeyOfSealingPart(request) && !state.putsSealedKey(request) {
+	if len(state.sealingParts) == 0 {
+		return nil
+	}
+	var hasConflict bool
+	if shardpb.ChangesSeals(request) { // Opposite changes take the same order on every shard.
+		hasConflict = slices.ContainsFunc(shardpb.ListSpans(request), func(span *pb.Span) bool {
+			return state.hasSealingPartOfKind(span.GetKeySpan(), shardpb.AddsSeals(request))
+		})
+	} else {
+		isRefused := state.putsSealedKey(request)
+		hasConflict = slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
+			return !next.Delete && state.isSealed(next.Key) == isRefused && state.hasSealingPartOfKind(keyspan.FromKey(next.Key), isRefused)
+		})
+	}
+	if hasConflict {
 		return state.NewSealingConflict()
 	}
 	return nil
-}
-
-func (state *State) putsKeyOfSealingPart(request *pb.WriteRequest) bool {
-	return len(state.sealingParts) > 0 && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-		return !next.Delete && state.HasSealingPart(keyspan.FromKey(next.Key))
-	})
 }
 
 func (state *State) hasSealAfter(spans []keyspan.Span, timestamp hlc.Timestamp) bool {
@@ -100,9 +143,15 @@ func (state *State) hasSealAfter(spans []keyspan.Span, timestamp hlc.Timestamp) 
 
 // putsSealedKey reports whether request puts a key that is sealed in this shard.
 func (state *State) putsSealedKey(request *pb.WriteRequest) bool {
-	return state.Seals != nil && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-		return !next.Delete && state.Seals.ContainsKey(next.Key)
+	return state.hasSeals() && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
+		return !next.Delete && state.isSealed(next.Key)
 	})
+}
+
+func (state *State) hasSeals() bool { return state.Seals != nil || state.OwnedSealKeys != nil }
+
+func (state *State) isSealed(key []byte) bool {
+	return state.Seals.ContainsKey(key) || state.OwnedSealKeys.ContainsKey(key)
 }
 
 // importSeals returns the seals of a checkpoint. Those of an installed snapshot are in its metadata, and others in segments.

@@ -37,7 +37,7 @@ type State struct {
 	preparedIDs, pendingIDs []tombstone.RequestID
 	// preparedBounds parallels a prefix of Prepared.
 	preparedBounds []preparedBounds
-	// sealingParts are the elements of Prepared that seal.
+	// sealingParts are the elements of Prepared that seal or unseal.
 	sealingParts []*PreparedWrite
 	// Receipts are the purges that the directory may not store yet, in the order of GetLogTimestamp.
 	Receipts []*shardpb.Receipt
@@ -47,8 +47,9 @@ type State struct {
 	Recoveries []*shardpb.Recovery
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
-	// Seals holds the keys of the shard whose puts are refused.
-	Seals *sealset.Set
+	// Seals and OwnedSealKeys hold the keys of the shard whose puts are refused. The second is the union of OwnedSeals.
+	Seals, OwnedSealKeys *sealset.Set
+	OwnedSeals           []*shardpb.OwnedSeal
 	// SealRemovals cover the recent removals of seals, in the order of their starts.
 	// SealRemovalTimestamp is that of the last removal that they do not cover.
 	SealRemovals         []*shardpb.SealRemoval

@@ -27,7 +27,7 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 		if next, remaining, isValid = cutMutation(remaining); !isValid || !span.ContainsKey(next.key) {
 			return false
 		}
-		if seals := machine.state.Seals; seals != nil && !next.isDelete && seals.ContainsKey(next.key) {
+		if machine.state.hasSeals() && !next.isDelete && machine.state.isSealed(next.key) {
 			return false
 		}
 		if len(machine.state.sealingParts) > 0 && machine.state.HasSealingPart(keyspan.FromKey(next.key)) {
@@ -68,14 +68,15 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 	}
 	var stored storedResult
 	staleFence := machine.state.checkSealFence(request)
+	unrecorded := cmp.Or(machine.state.CheckSealConflict(request), machine.state.checkOwnedSealCount(request.SealChange))
 	switch {
 	case staleFence != nil:
 		stored.code = pb.ErrorCode_ERROR_CODE_ABORTED
+	case unrecorded != nil:
+		result.Error = unrecorded
+		return nil
 	case machine.state.putsSealedKey(request):
 		stored.code = pb.ErrorCode_ERROR_CODE_SEALED
-	case machine.state.putsKeyOfSealingPart(request):
-		result.Error = machine.state.NewSealingConflict()
-		return nil
 	default:
 		var err error
 		if stored, err = machine.evaluateWrite(request, timestamp); err != nil {
@@ -106,9 +107,9 @@ func (result *Result) setAnswer(id tombstone.RequestID, stored storedResult) {
 }
 
 // ContainsWrite reports whether one entry of the shard with span applies request: every key that it writes is in span, and it
-// seals nothing. A seal always takes two phases, because it waits for the prepared puts.
+// changes no seal. That always takes two phases, because a seal waits for the prepared puts.
 func ContainsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
-	if shardpb.IsSealing(request) {
+	if shardpb.ChangesSeals(request) {
 		return false
 	}
 	for _, mutation := range request.Mutations {

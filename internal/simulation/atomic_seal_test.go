@@ -5,14 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/node"
+	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -160,19 +159,156 @@ func TestChildOfASplitHoldsBackThePutsOfAnUndecidedSealedPurge(t *testing.T) {
 	})
 }
 
-func TestInterruptedChangeOfSealsIsWholeOrAbsent(t *testing.T) {
-	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-		scenario.servePut(gateway, 1)
-		scenario.servePut(gateway, 8)
-		sealsSecondShard := func(request *coordinatorpb.ShardRequest) bool {
-			return changesSeals(request) && request.ShardId != uint64(firstShard)
-		}
-		scenario.pauseAtRequest(gateway, sealsSecondShard, func(gateway *node.Node) {
-			gateway.Purges.ChangeSeal("", scenario.newSealRequest(makeKeySpan(1, 9)), false, func(*pb.SealResponse, *pb.Error) {})
+// The home leader is paused after every shard has prepared, or after it has logged the decision.
+func TestPausedHomeLeaderOfASealedPurgeReversesNoLaterCall(t *testing.T) {
+	for step, isLast := range map[string]func(*coordinatorpb.ShardRequest) bool{
+		"before Decide": func(request *coordinatorpb.ShardRequest) bool { return request.CheckPreparedPuts != nil },
+		"after Decide":  func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetOrder() != nil },
+	} {
+		t.Run(step, func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				t, home, write := scenario.t, scenario.machines[1], scenario.makeSealedPurge("", 1, 2, 8, 9)
+				for _, index := range []int{1, 2, 8, 9} {
+					scenario.servePut(gateway, index)
+				}
+				write.Purge.Fence = scenario.issueFence(gateway, write.RangeDeletes...)
+				scenario.pauseAtRequest(home, isLast, func(home *node.Node) { home.Serve(&pb.Request{Write: write}, func(*pb.Response) {}) })
+				scenario.requireSealChange(makeKeySpan(2, 9), true)
+				scenario.servePut(gateway, 2)
+				scenario.servePut(gateway, 8)
+				home.process.Resume()
+				scenario.runFor(10 * time.Second)
+				require.NotContains(t, scenario.listSealedAndPurged(gateway, 2, 8), true)
+				effects := scenario.listSealedAndPurged(gateway, 1, 9)
+				require.NotContains(t, effects, !effects[0])
+				require.True(t, effects[0] || step == "before Decide")
+			})
 		})
-		gateway.kill(time.Millisecond)
-		scenario.runFor(10 * time.Second)
-		assert.Equal(knownbug.ExpectFailure(scenario.t, "known-partial-seal"),
-			scenario.listSealedAndPurged(gateway, 1), scenario.listSealedAndPurged(gateway, 8))
+	}
+}
+
+// listSealed reports for each key whether it refuses a put.
+func (scenario *scenario) listSealed(gateway *machine, keyIndexes ...int) (isSealed []bool) {
+	for _, index := range keyIndexes {
+		isSealed = append(isSealed, scenario.listSealedAndPurged(gateway, index)[1])
+	}
+	return isSealed
+}
+
+func (scenario *scenario) serveSealChange(gateway *machine, request *pb.SealRequest, isRemoval bool) *pb.Error {
+	_, failure := callPurges(scenario, gateway, func(service *purge.Service, done func(*pb.SealResponse, *pb.Error)) {
+		service.ChangeSeal("", request, isRemoval, done)
 	})
+	return failure
+}
+
+// The node that serves the call is killed at each request in turn, alone or with the leader of either shard.
+func TestInterruptedChangeOfSealsIsWholeOrAbsent(t *testing.T) {
+	t.Parallel()
+	for _, victimIndex := range []int{4, 1, 2} {
+		for _, isRemoval := range []bool{false, true} {
+			t.Run(fmt.Sprintf("node %d, isRemoval=%t", victimIndex+1, isRemoval), func(t *testing.T) {
+				t.Parallel()
+				for requestCount, isKilled := 1, true; isKilled; requestCount++ {
+					scenario := startTwoShardScenario(t, uint64(requestCount))
+					gateway, other, remainingCount, span := scenario.machines[4], scenario.machines[3], requestCount, makeKeySpan(1, 9)
+					scenario.requireSealChange(span, !isRemoval)
+					request := &pb.SealRequest{Span: span, Fence: scenario.issueFence(gateway, span)}
+					scenario.dropShardRequests(func(*coordinatorpb.ShardRequest) bool {
+						remainingCount--
+						return remainingCount == 0
+					})
+					gateway.process.Post(func() { gateway.node.Purges.ChangeSeal("", request, isRemoval, func(*pb.SealResponse, *pb.Error) {}) })
+					if isKilled = scenario.runUntil(func() bool { return remainingCount <= 0 }, 100*time.Millisecond); isKilled {
+						gateway.kill(time.Second)
+						if victimIndex != 4 {
+							scenario.machines[victimIndex].kill(time.Second)
+						}
+					}
+					scenario.world.SetFilter(nil)
+					scenario.runFor(10 * time.Second)
+					isSealed := scenario.listSealed(other, 1, 8)
+					require.Equal(t, isSealed[0], isSealed[1], "killed at request %d", requestCount)
+					require.True(t, isKilled || isSealed[0] != isRemoval)
+					scenario.requireSealChange(span, true) // The history lacks the interrupted call.
+					require.NoError(t, scenario.finish().Err)
+				}
+			})
+		}
+	}
+}
+
+func TestChangeOfSealsThatAShardRefusesChangesNothing(t *testing.T) {
+	for _, isRemoval := range []bool{false, true} {
+		for _, keys := range [][2]int{{1, 8}, {8, 1}} { // The fence is stale on the home shard, and then on a participant.
+			t.Run(fmt.Sprint(isRemoval, keys), func(t *testing.T) {
+				runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+					request := scenario.newSealRequest(makeKeySpan(1, 9))
+					scenario.requireSealChange(request.Span, !isRemoval)
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					scenario.requireSealChange(makeKeySpan(keys[0], keys[0]+1), !isRemoval)
+					require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, scenario.serveSealChange(gateway, request, isRemoval).GetCode())
+					require.Equal(scenario.t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
+
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					require.Nil(scenario.t, scenario.serveSealChange(gateway, request, isRemoval))
+					require.Equal(scenario.t, []bool{!isRemoval, !isRemoval}, scenario.listSealed(gateway, 1, 8))
+
+					// The call has committed, so even a new fence does not apply it again.
+					scenario.requireSealChange(request.Span, !isRemoval)
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					require.Nil(scenario.t, scenario.serveSealChange(gateway, request, isRemoval))
+					require.Equal(scenario.t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
+				})
+			})
+		}
+	}
+}
+
+// The change is resolved on its home shard, and only prepared on the other.
+func TestHalfResolvedChangeOfSealsIsNotVisible(t *testing.T) {
+	for _, isRemoval := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
+			t.Parallel()
+			scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.keyCount = 3, 12 })
+			for index := range 3 {
+				scenario.transferLeader(firstShard+identity.ShardID(index), scenario.machines[index])
+			}
+			gateway, span, isDecided := scenario.machines[4], makeKeySpan(0, 12), false
+			scenario.requireSealChange(span, !isRemoval)
+			scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+				isResolve := request.Command.GetResolve().GetCommitTimestamp() != 0
+				isDecided = isDecided || isResolve
+				return isResolve
+			})
+			scenario.runSealCall(sealCall{span: span, isRemoval: isRemoval, hasFence: true, attemptTimeout: 10 * time.Second}, func(*pb.Error) {})
+			require.True(t, scenario.runUntil(func() bool { return isDecided }, time.Second))
+			require.Equal(t, []bool{!isRemoval}, scenario.listSealed(gateway, 0))
+			scenario.world.Schedule(500*time.Millisecond, func() { scenario.world.SetFilter(nil) })
+			require.Equal(t, []bool{!isRemoval}, scenario.listSealed(gateway, 11))
+			require.NoError(t, scenario.finish().Err)
+		})
+	}
+}
+
+// The calls have different home shards, and share two shards.
+func TestOppositeChangesOfSealsHaveOneOrder(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) { parameters.shardCount, parameters.keyCount = 3, 12 })
+	for trial := range 100 {
+		activeCount := 2
+		for index, span := range []*pb.Span{makeKeySpan(0, 12), makeKeySpan(5, 12)} {
+			scenario.world.Schedule(drawDuration(scenario.random, time.Microsecond, 5*time.Millisecond), func() {
+				call := sealCall{span: span, isRemoval: (trial+index)%2 == 0, hasFence: true, attemptTimeout: time.Second}
+				scenario.runSealCall(call, func(failure *pb.Error) {
+					require.Nil(t, failure)
+					activeCount--
+				})
+			})
+		}
+		require.True(t, scenario.runUntil(func() bool { return activeCount == 0 }, time.Minute))
+		isSealed := scenario.listSealed(scenario.machines[4], 5, 11)
+		require.Equal(t, isSealed[0], isSealed[1], "trial %d", trial)
+	}
+	require.NoError(t, scenario.finish().Err)
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,14 +49,18 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 		"before the cutoff": func(request *coordinatorpb.ShardRequest) bool { return request.CheckPreparedPuts != nil },
 		"before the purge":  sendsPurge,
 	} {
-		for _, variant := range []string{"unnamed", "named", "unfenced"} {
+		for _, variant := range []string{"unnamed", "named", "unfenced", "unfenced with a clock that is ahead"} {
 			t.Run(step+"/"+variant, func(t *testing.T) {
 				runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 					other, write := scenario.machines[3], scenario.makeSealedPurge("", 1, 8)
 					if variant == "named" {
 						write.Purge.Name = "job"
 					}
-					if variant != "unfenced" {
+					isClockAhead := strings.HasSuffix(variant, "ahead")
+					if isClockAhead {
+						write.Id.Timestamp += uint64(time.Minute)
+					}
+					if !strings.HasPrefix(variant, "unfenced") {
 						write.Purge.Fence = scenario.issueFence(other, write.RangeDeletes...)
 					}
 					isAnswered := false
@@ -75,7 +81,7 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 						gateway.process.Post(func() { sendPurge(gateway.node) })
 					}
 					require.True(scenario.t, scenario.runUntil(func() bool { return isAnswered }, time.Minute))
-					if isLast == nil && variant == "unfenced" {
+					if isLast == nil && isClockAhead {
 						assert.True(knownbug.ExpectFailure(scenario.t, "unfenced-sealed-purge"), scenario.hasRow(other, 8))
 						return
 					}
@@ -84,6 +90,23 @@ func TestAbandonedSealedPurgeKeepsLaterRows(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestDelayedChangeOfSealsWithoutAFenceNeedsARetry(t *testing.T) {
+	for _, isRemoval := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				delayed := scenario.newSealRequest(makeKeySpan(1, 9))
+				scenario.requireSealChange(delayed.Span, !isRemoval)
+				require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, scenario.serveSealChange(gateway, delayed, isRemoval).GetCode())
+				require.Equal(scenario.t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
+				// A caller that is still there repeats the call. Its clock may be behind.
+				require.Nil(scenario.t, scenario.serveSealChange(gateway, delayed, isRemoval))
+				require.Equal(scenario.t, []bool{!isRemoval, !isRemoval}, scenario.listSealed(gateway, 1, 8))
+				scenario.requireSealChange(delayed.Span, true)
+			})
+		})
 	}
 }
 

@@ -19,32 +19,68 @@ const (
 	sealAttemptCount = 4
 )
 
-// changeSeal makes and records one call. As in the clients, an attempt that takes longer than attemptTimeout is repeated
-// under the same ID, and may continue after the call has ended.
+// sealCall describes a call that changes a seal.
+type sealCall struct {
+	span                *pb.Span
+	owner               string
+	isRemoval, hasFence bool
+	attemptTimeout      time.Duration
+}
+
+// changeSeal is runSealCall without an owner or a fence.
 func (cluster *cluster) changeSeal(span *pb.Span, isRemoval bool, attemptTimeout time.Duration, done func(*pb.Error)) {
-	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(span), IsRemoval: isRemoval}
+	cluster.runSealCall(sealCall{span: span, isRemoval: isRemoval, attemptTimeout: attemptTimeout}, done)
+}
+
+// requestSealFence calls done with a fence of span, unless the node that it asks fails.
+func (cluster *cluster) requestSealFence(span *pb.Span, done func(*pb.Fence)) {
+	cluster.callAnyNode(func(gateway *node.Node) {
+		gateway.Purges.IssueSealFence([]*pb.Span{span}, func(fence *pb.Fence, failure *pb.Error) {
+			if cluster.countOutcome("seal fence", failure); failure == nil {
+				cluster.world.Schedule(time.Microsecond, func() { done(fence) })
+			}
+		})
+	}, func(*pb.Error) {})
+}
+
+// runSealCall makes and records one call. As in the clients, an attempt that takes longer than attemptTimeout is repeated
+// under the same ID and fence, and may continue after the call has ended.
+func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
+	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(call.span), IsRemoval: call.isRemoval, Owner: call.owner}
 	cluster.history.sealChanges = append(cluster.history.sealChanges, record)
-	request, isDone := cluster.newSealRequest(span), false
+	id, isDone, attemptTimeout := cluster.newSealRequest(call.span).Id, false, call.attemptTimeout
+	var fence *pb.Fence
 	finish := func(response *pb.SealResponse, failure *pb.Error) {
 		if !isDone {
-			isDone = true
+			isDone, record.HasFence = true, call.hasFence
 			record.EndTime, record.IsAcknowledged, record.Timestamp = cluster.getTime(), failure == nil, response.GetTimestamp()
 			cluster.printEvent("seal change %+v: %v", *record, failure)
 			cluster.countOutcome("seal change", failure)
 			done(failure)
 		}
 	}
-	sendAttempt := func(gateway *node.Node) {
-		gateway.Purges.ChangeSeal("", request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
-			if failure == nil {
-				cluster.world.Schedule(time.Microsecond, func() { finish(response, nil) })
-			}
-		})
+	sendAttempt := func(sentFence *pb.Fence) {
+		if isDone {
+			return
+		}
+		fence = sentFence
+		request := &pb.SealRequest{Span: call.span, Id: id, Owner: call.owner, Fence: sentFence}
+		cluster.callAnyNode(func(gateway *node.Node) {
+			gateway.Purges.ChangeSeal("", request, call.isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
+				if cluster.countOutcome("seal attempt", failure); failure == nil {
+					cluster.world.Schedule(time.Microsecond, func() { finish(response, nil) })
+				} else if failure.Code == pb.ErrorCode_ERROR_CODE_STALE_FENCE {
+					fence = nil
+				}
+			})
+		}, func(*pb.Error) {})
 	}
 	for index := range time.Duration(sealAttemptCount) {
 		cluster.world.Schedule(index*attemptTimeout, func() {
-			if !isDone {
-				cluster.callAnyNode(sendAttempt, func(*pb.Error) {})
+			if !isDone && call.hasFence && fence == nil {
+				cluster.requestSealFence(call.span, sendAttempt)
+			} else {
+				sendAttempt(fence)
 			}
 		})
 	}
@@ -58,7 +94,7 @@ func (cluster *cluster) newSealRequest(span *pb.Span) *pb.SealRequest {
 	return &pb.SealRequest{Span: span, Id: &pb.RequestId{ClientId: cluster.random.Uint64() | 1, Sequence: 1, Timestamp: uint64(now)}}
 }
 
-// scheduleSeals seals random spans, with or without a purge, and soon unseals most of them.
+// scheduleSeals seals random spans, with or without a purge, an owner or a fence, and soon unseals most of them.
 func (cluster *cluster) scheduleSeals() {
 	cluster.world.Schedule(drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 		if !cluster.isFaultPhase() {
@@ -66,19 +102,42 @@ func (cluster *cluster) scheduleSeals() {
 		}
 		cluster.scheduleSeals()
 		span, attemptTimeout := cluster.drawSpan(), drawDuration(cluster.random, 20*time.Millisecond, time.Second)
+		call := sealCall{span: span, owner: drawElement(cluster.random, "", "", "first", "second"), attemptTimeout: attemptTimeout}
+		call.hasFence = cluster.random.IntN(4) != 0
 		scheduleRemoval := func(*pb.Error) {
 			cluster.world.Schedule(time.Nanosecond+drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 				if cluster.isFaultPhase() {
-					cluster.changeSeal(drawElement(cluster.random, span, span, cluster.drawSpan()), true, attemptTimeout, func(*pb.Error) {})
+					call.span, call.isRemoval = drawElement(cluster.random, span, span, cluster.drawSpan()), true
+					call.owner = drawElement(cluster.random, call.owner, call.owner, "")
+					cluster.runSealCall(call, func(*pb.Error) {})
 				}
 			})
 		}
 		if cluster.random.IntN(2) == 0 || cluster.history.activeCount >= maxActiveCount {
-			cluster.changeSeal(span, false, attemptTimeout, scheduleRemoval)
+			cluster.runSealCall(call, scheduleRemoval)
 			return
 		}
-		write := newSealedPurge(drawElement(cluster.random, "", fmt.Sprint("offboarding ", len(cluster.history.writes))), span)
-		drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, scheduleRemoval)
+		call.owner = ""
+		if call.hasFence {
+			cluster.requestSealFence(span, func(fence *pb.Fence) {
+				if cluster.isFaultPhase() {
+					cluster.runSealedPurge(span, fence, scheduleRemoval)
+				}
+			})
+		} else {
+			cluster.runSealedPurge(span, nil, scheduleRemoval)
+		}
+	})
+}
+
+// runSealedPurge makes and records a purge with a seal. fence may be nil.
+func (cluster *cluster) runSealedPurge(span *pb.Span, fence *pb.Fence, done func(*pb.Error)) {
+	recordIndex := len(cluster.history.writes)
+	write := newSealedPurge(drawElement(cluster.random, "", fmt.Sprint("offboarding ", recordIndex)), span)
+	write.Purge.Fence = fence
+	drawElement(cluster.random, cluster.clients...).runWrite(write, cutoffFromClient, func(failure *pb.Error) {
+		cluster.history.writes[recordIndex].HasFence = fence != nil
+		done(failure)
 	})
 }
 

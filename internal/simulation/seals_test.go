@@ -117,7 +117,7 @@ func (scenario *scenario) pauseAtRequest(gateway *machine, isLast func(*coordina
 }
 
 func changesSeals(request *coordinatorpb.ShardRequest) bool {
-	return request.Command.GetChangeSeals() != nil
+	return request.Request.GetWrite().GetSealChange() != nil
 }
 
 func sendsPurge(request *coordinatorpb.ShardRequest) bool {

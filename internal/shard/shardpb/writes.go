@@ -28,6 +28,24 @@ func IsSealing(request *pb.WriteRequest) bool {
 	return request.GetPurge().GetSeal() && request.Cutoff == 0
 }
 
+// AddsSeals reports whether request, or a part of it, is a purge with a seal or the creation of one.
+func AddsSeals(request *pb.WriteRequest) bool {
+	return IsSealing(request) || request.GetSealChange() != nil && !request.SealChange.IsRemoval
+}
+
+// ChangesSeals reports whether request, or a part of it, seals or unseals ListSpans when it commits.
+func ChangesSeals(request *pb.WriteRequest) bool {
+	return IsSealing(request) || request.GetSealChange() != nil
+}
+
+// ListSpans returns the spans that request purges, seals or unseals.
+func ListSpans(request *pb.WriteRequest) []*pb.Span {
+	if change := request.GetSealChange(); change != nil {
+		return []*pb.Span{change.Span}
+	}
+	return request.GetRangeDeletes()
+}
+
 // NewEmptyPart returns what every part of request has: its ID, and its cutoff or its seal and fence.
 func NewEmptyPart(request *pb.WriteRequest) *pb.WriteRequest {
 	part := &pb.WriteRequest{Id: request.GetId(), Cutoff: request.GetCutoff()}
@@ -45,8 +63,8 @@ func GetCommittedCutoff(request *pb.WriteRequest, commit hlc.Timestamp) hlc.Time
 	return GetPurgeCutoff(request)
 }
 
-// ClipWrite returns the NewEmptyPart of request with its mutations and range deletes in span, or
-// nil if it has none there. The result shares memory with request.
+// ClipWrite returns the NewEmptyPart of request with its mutations, range deletes and change of seals in span,
+// or nil if it has none there. The result shares memory with request.
 func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	part := NewEmptyPart(request)
 	for _, mutation := range request.GetMutations() {
@@ -59,7 +77,12 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 			part.RangeDeletes = append(part.RangeDeletes, pb.NewSpan(clipped))
 		}
 	}
-	if len(part.Mutations)+len(part.RangeDeletes) == 0 {
+	if change := request.GetSealChange(); change != nil {
+		if clipped := change.Span.GetKeySpan().Intersect(span); !clipped.IsEmpty() {
+			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Owner: change.Owner}
+		}
+	}
+	if len(part.Mutations)+len(part.RangeDeletes) == 0 && part.SealChange == nil {
 		return nil
 	}
 	return part

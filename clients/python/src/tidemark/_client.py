@@ -297,20 +297,22 @@ class Client:
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 
-    def create_seal(self, span: Span) -> int:
+    def create_seal(self, span: Span, *, owner: str | None = None) -> int:
         """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
 
-        After OutcomeUnknownError, any part of span may be sealed; repeat the call.
+        A seal with an owner can be removed alone. After OutcomeUnknownError, the whole span or none of it is sealed.
         """
-        return self._change_seal("Purges/CreateSeal", span)
+        return self._change_seal("Purges/CreateSeal", span, owner)
 
-    def remove_seal(self, span: Span) -> None:
-        """Unseal every key of span, whichever calls sealed it. After OutcomeUnknownError, any part of span may be unsealed."""
-        self._change_seal("Purges/RemoveSeal", span)
+    def remove_seal(self, span: Span, *, owner: str | None = None) -> None:
+        """End the seals of owner in span, or without an owner all seals there. It applies to the whole span or to none of it."""
+        self._change_seal("Purges/RemoveSeal", span, owner)
 
-    def _change_seal(self, method: str, span: Span) -> int:
+    def _change_seal(self, method: str, span: Span, owner: str | None) -> int:
+        if owner == "":
+            raise InvalidArgumentError("owner is empty, expected 1 to 256 bytes or None")
         request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
-        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
+        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id, owner=owner)
         retry = Retry(self._timeout)
         try:
             while True:
@@ -318,11 +320,11 @@ class Client:
                 with suppress(AttemptError):  # The fence is stale.
                     return self._connection.call_method(method, request, purges_pb2.SealResponse, retry).timestamp
         except TidemarkError as failure:
-            # An attempt that fails and is repeated may have changed some shards of the span.
+            # An attempt that fails and is repeated may have been applied.
             if not retry.has_retryable_failure:
                 raise
             kind = UnfinishedChangeError if isinstance(failure, UnavailableError) else OutcomeUnknownError
-            raise kind(f"any part of the span may have changed: {failure}") from None
+            raise kind(f"the change may have been applied: {failure}") from None
 
     def _fetch_fence(self, spans: Iterable[kv_pb2.Span], retry: Retry) -> kv_pb2.Fence:
         """Return the fence that keeps a delayed attempt from undoing a later change of the seals of spans."""

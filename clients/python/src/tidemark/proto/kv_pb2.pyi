@@ -79,14 +79,16 @@ class RequestId(_message.Message):
     def __init__(self, client_id: _Optional[int] = ..., sequence: _Optional[int] = ..., timestamp: _Optional[int] = ..., unbound_client_id: _Optional[int] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("token", "request_hash", "roles_sequence")
+    __slots__ = ("token", "request_hash", "roles_sequence", "is_implicit")
     TOKEN_FIELD_NUMBER: _ClassVar[int]
     REQUEST_HASH_FIELD_NUMBER: _ClassVar[int]
     ROLES_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    IS_IMPLICIT_FIELD_NUMBER: _ClassVar[int]
     token: int
     request_hash: int
     roles_sequence: int
-    def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ...) -> None: ...
+    is_implicit: bool
+    def __init__(self, token: _Optional[int] = ..., request_hash: _Optional[int] = ..., roles_sequence: _Optional[int] = ..., is_implicit: bool = ...) -> None: ...
 
 class Mutation(_message.Message):
     __slots__ = ("key", "value", "delete")
@@ -119,7 +121,7 @@ class PurgeMatch(_message.Message):
     def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ...) -> None: ...
 
 class WriteRequest(_message.Message):
-    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position")
+    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "seal_change")
     ID_FIELD_NUMBER: _ClassVar[int]
     LOWEST_UNANSWERED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MUTATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -128,6 +130,7 @@ class WriteRequest(_message.Message):
     PRECONDITION_FIELD_NUMBER: _ClassVar[int]
     PURGE_FIELD_NUMBER: _ClassVar[int]
     HOME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    SEAL_CHANGE_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     lowest_unanswered_sequence: int
     mutations: _containers.RepeatedCompositeFieldContainer[Mutation]
@@ -136,7 +139,20 @@ class WriteRequest(_message.Message):
     precondition: Precondition
     purge: PurgeOptions
     home_position: int
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ...) -> None: ...
+    seal_change: SealChange
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
+
+class SealChange(_message.Message):
+    __slots__ = ("span", "is_removal", "fence", "owner")
+    SPAN_FIELD_NUMBER: _ClassVar[int]
+    IS_REMOVAL_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
+    span: Span
+    is_removal: bool
+    fence: int
+    owner: str
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., owner: _Optional[str] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
     __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence")
