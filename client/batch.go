@@ -75,6 +75,27 @@ func (batch *Batch) RequireNotPurged(key []byte, version, committedAfter Timesta
 	batch.precondition.IfNotPurged = &pb.PurgeMatch{VersionTimestamp: uint64(version), CommittedAfter: uint64(committedAfter)}
 }
 
+// RequireNotDeleted extends the preceding RequireNotPurged: the batch also fails if the key's last write is a point delete
+// after committedAfter, and within the history. With requiresHistory, it fails with ErrBelowGCThreshold if the key is
+// absent and the history begins after committedAfter.
+func (batch *Batch) RequireNotDeleted(requiresHistory bool) {
+	if match := batch.precondition.GetIfNotPurged(); match != nil {
+		match.IncludesPointDeletes, match.RequiresHistory = true, requiresHistory
+	} else {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "RequireNotDeleted must follow RequireNotPurged")
+	}
+}
+
+// SetSourceTimestamp marks the write of the preceding precondition's key as a copy of a version with the timestamp
+// source, or as the removal of such a copy. ScanVersions returns source. It changes no read and no range delete.
+func (batch *Batch) SetSourceTimestamp(source Timestamp) {
+	if batch.precondition != nil {
+		batch.precondition.SourceTimestamp = uint64(source)
+	} else {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "SetSourceTimestamp must follow a precondition")
+	}
+}
+
 // SetPurgeName names the range deletes. A later write with the same name returns the first result
 // for as long as its receipt is kept.
 func (batch *Batch) SetPurgeName(name string) {

@@ -467,9 +467,12 @@ type Precondition struct {
 	// The key must have no visible version.
 	IfAbsent bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// No range delete may match.
-	IfNotPurged   *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfNotPurged *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
+	// If not zero, the write of the key copies a version with this timestamp, or removes such a copy. A write within one
+	// shard stores it for ScanVersions. It changes no read and no range delete.
+	SourceTimestamp uint64 `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Precondition) Reset() {
@@ -530,6 +533,13 @@ func (x *Precondition) GetIfNotPurged() *PurgeMatch {
 	return nil
 }
 
+func (x *Precondition) GetSourceTimestamp() uint64 {
+	if x != nil {
+		return x.SourceTimestamp
+	}
+	return 0
+}
+
 // PurgeMatch selects range deletes whose span has the key. Those at or below the GC threshold never match.
 type PurgeMatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -537,8 +547,12 @@ type PurgeMatch struct {
 	VersionTimestamp uint64 `protobuf:"fixed64,1,opt,name=version_timestamp,json=versionTimestamp,proto3" json:"version_timestamp,omitempty"`
 	// The commit timestamp is above this one.
 	CommittedAfter uint64 `protobuf:"fixed64,2,opt,name=committed_after,json=committedAfter,proto3" json:"committed_after,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key's last write matches too, if it is a point delete above committed_after without a source_timestamp.
+	IncludesPointDeletes bool `protobuf:"varint,3,opt,name=includes_point_deletes,json=includesPointDeletes,proto3" json:"includes_point_deletes,omitempty"`
+	// If nothing matches, the key is absent and committed_after is below the GC threshold, the write fails with BELOW_GC_THRESHOLD.
+	RequiresHistory bool `protobuf:"varint,4,opt,name=requires_history,json=requiresHistory,proto3" json:"requires_history,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PurgeMatch) Reset() {
@@ -583,6 +597,20 @@ func (x *PurgeMatch) GetCommittedAfter() uint64 {
 		return x.CommittedAfter
 	}
 	return 0
+}
+
+func (x *PurgeMatch) GetIncludesPointDeletes() bool {
+	if x != nil {
+		return x.IncludesPointDeletes
+	}
+	return false
+}
+
+func (x *PurgeMatch) GetRequiresHistory() bool {
+	if x != nil {
+		return x.RequiresHistory
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -2632,16 +2660,19 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x03 \x01(\bR\x06delete\"\x9d\x01\n" +
+	"\x06delete\x18\x03 \x01(\bR\x06delete\"\xc8\x01\n" +
 	"\fPrecondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
 	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\x12;\n" +
-	"\rif_not_purged\x18\x04 \x01(\v2\x17.tidemark.v1.PurgeMatchR\vifNotPurged\"b\n" +
+	"\rif_not_purged\x18\x04 \x01(\v2\x17.tidemark.v1.PurgeMatchR\vifNotPurged\x12)\n" +
+	"\x10source_timestamp\x18\x05 \x01(\x06R\x0fsourceTimestamp\"\xc3\x01\n" +
 	"\n" +
 	"PurgeMatch\x12+\n" +
 	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
-	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\"\xc8\x03\n" +
+	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x124\n" +
+	"\x16includes_point_deletes\x18\x03 \x01(\bR\x14includesPointDeletes\x12)\n" +
+	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\"\xc8\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +

@@ -768,8 +768,10 @@ type CreateHoldRequest struct {
 	// How long the hold lasts from now, up to 7 days. Zero means until it is released.
 	DurationSeconds uint32 `protobuf:"varint,4,opt,name=duration_seconds,json=durationSeconds,proto3" json:"duration_seconds,omitempty"`
 	Fence           *Fence `protobuf:"bytes,5,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Fail with PRECONDITION_FAILED if no hold has the name.
+	IsRenewal     bool `protobuf:"varint,6,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateHoldRequest) Reset() {
@@ -835,6 +837,13 @@ func (x *CreateHoldRequest) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *CreateHoldRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 type ListHoldsRequest struct {
@@ -1051,8 +1060,10 @@ type Version struct {
 	DeletedTimestamp uint64 `protobuf:"fixed64,4,opt,name=deleted_timestamp,json=deletedTimestamp,proto3" json:"deleted_timestamp,omitempty"`
 	// That of the key's next put.
 	OverwrittenTimestamp uint64 `protobuf:"fixed64,5,opt,name=overwritten_timestamp,json=overwrittenTimestamp,proto3" json:"overwritten_timestamp,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That of the put's Precondition.
+	SourceTimestamp uint64 `protobuf:"fixed64,6,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1116,6 +1127,13 @@ func (x *Version) GetDeletedTimestamp() uint64 {
 func (x *Version) GetOverwrittenTimestamp() uint64 {
 	if x != nil {
 		return x.OverwrittenTimestamp
+	}
+	return 0
+}
+
+func (x *Version) GetSourceTimestamp() uint64 {
+	if x != nil {
+		return x.SourceTimestamp
 	}
 	return 0
 }
@@ -1774,13 +1792,15 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x14expiration_timestamp\x18\x04 \x01(\x06R\x13expirationTimestamp\x12\x1c\n" +
 	"\tprincipal\x18\x05 \x01(\tR\tprincipal\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x06 \x01(\bR\tisPending\"\xc1\x01\n" +
+	"is_pending\x18\x06 \x01(\bR\tisPending\"\xe0\x01\n" +
 	"\x11CreateHoldRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10duration_seconds\x18\x04 \x01(\rR\x0fdurationSeconds\x12(\n" +
-	"\x05fence\x18\x05 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x12\n" +
+	"\x05fence\x18\x05 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\x06 \x01(\bR\tisRenewal\"\x12\n" +
 	"\x10ListHoldsRequest\"<\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\"R\n" +
@@ -1792,13 +1812,14 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
-	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xb1\x01\n" +
+	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xdc\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11deleted_timestamp\x18\x04 \x01(\x06R\x10deletedTimestamp\x123\n" +
-	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\"\x8d\x01\n" +
+	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\x12)\n" +
+	"\x10source_timestamp\x18\x06 \x01(\x06R\x0fsourceTimestamp\"\x8d\x01\n" +
 	"\x14ScanVersionsResponse\x120\n" +
 	"\bversions\x18\x01 \x03(\v2\x14.tidemark.v1.VersionR\bversions\x12C\n" +
 	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +

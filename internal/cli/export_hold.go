@@ -41,6 +41,7 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 		// If the GC threshold has just passed the read timestamp, the first page reports that.
 		export.header.StartTimestamp = min(hold.Timestamp, export.header.ReadTimestamp)
 	}
+	request.IsRenewal = true
 	// Renewals are not canceled in flight, so that none can follow the release.
 	ctx = context.WithoutCancel(ctx)
 	stop, stopped := make(chan struct{}), make(chan struct{})
@@ -54,6 +55,10 @@ func (export *exporter) holdTimestamp(ctx context.Context, duration time.Duratio
 				// Should the hold expire, reads below the GC threshold fail.
 				if _, err := callFleet(ctx, app, purges.CreateHold, request); err != nil {
 					export.renewalError = err
+				}
+				if pb.GetErrorCode(export.renewalError) == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
+					app.printProgress("The hold %s was released or has expired. The export fails if its timestamp leaves the history.", request.Name)
+					return
 				}
 			}
 		}

@@ -58,7 +58,8 @@ func TestExportAndImport(t *testing.T) {
 		runner.runPurgeAndWait("--start", "a", "--end", "b", "--cutoff", first.CommitTimestamp)
 		runner.requireExit(exitSuccess, "delete", "a/above-cutoff")
 		runner.requireExit(exitSuccess, "put", "a/edited", "2")
-		require.Equal(t, importCounts{ImportedCount: 1, ExistingCount: 1, PurgedCount: 1}, runJSON[importCounts](runner, "import", path))
+		require.Equal(t, importCounts{ExistingCount: 1, PurgedCount: 2}, runJSON[importCounts](runner, "import", path))
+		require.Equal(t, importCounts{ImportedCount: 1, ExistingCount: 1, PurgedCount: 1}, runJSON[importCounts](runner, "import", path, "--restore-deleted"))
 		require.Equal(t, []string{"a/above-cutoff=1", "a/edited=2"}, runner.readRows("scan", "--prefix", "a/"))
 		for name, content := range listSavedForms(t, readTestFile(t, path)) {
 			require.Equal(t, importCounts{ImportedCount: 2, PurgedCount: 1}, runJSON[importCounts](runner, "import", writeTestFile(t, content), "--overwrite"), name)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ type importFlags struct {
 	exportTimestamp                             timestampFlag
 	skipCount                                   uint64
 	overwritesRows, restoresPurged, skipsPurged bool
+	restoresDeleted                             bool
 }
 
 // importCounts says what became of the file's rows.
@@ -77,7 +79,8 @@ type importer struct {
 	// restoredVersions holds those that have restored an overwritten row.
 	replacedVersions, restoredVersions map[versionKey]bool
 	// countedVersions holds the replaced versions that are counted as purged.
-	countedVersions map[versionKey]bool
+	countedVersions  map[versionKey]bool
+	versionScanMutex sync.Mutex
 	// restoreError describes the first overwritten row that could not be restored.
 	restoreError error
 	// hasUnknownWrites is set if a write that the journal lacks may have been applied.
@@ -99,9 +102,9 @@ func newImportCommand(app *app) *cobra.Command {
 
   {"key": "acme/general/001", "value": "hello"}
 
-Each row is written by itself, with a new timestamp. Rows that exist, and rows that were purged after
-the export, are left out. A row that a point delete has removed is loaded again. If a purge covers a row's
-key and nothing says which came first, the import stops and names the flags that decide it.`,
+Each row is written by itself, with a new timestamp. Rows that exist, and rows that a purge or point
+delete of this cluster removed after the export, are left out. If nothing says whether a row's key was
+removed before or after the export, the import stops and names the flags that decide it.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return app.importFile(command.Context(), arguments[0], &flags)
@@ -109,8 +112,9 @@ key and nothing says which came first, the import stops and names the flags that
 	}
 	set := command.Flags()
 	set.BoolVar(&flags.overwritesRows, "overwrite", false, "replace the rows that exist")
-	set.BoolVar(&flags.restoresPurged, "restore-purged", false, "also load the rows that were purged after the export")
-	set.BoolVar(&flags.skipsPurged, "skip-purged", false, "also leave out the rows that may have been purged")
+	set.BoolVar(&flags.restoresPurged, "restore-purged", false, "also load the rows that a purge or point delete removed after the export")
+	set.BoolVar(&flags.restoresDeleted, "restore-deleted", false, "also load the rows that a point delete removed, but no purged ones")
+	set.BoolVar(&flags.skipsPurged, "skip-purged", false, "also leave out the rows that may have been purged or deleted")
 	command.MarkFlagsMutuallyExclusive("restore-purged", "skip-purged")
 	set.Var(&flags.exportTimestamp, "exported-at", "when the file was made, by this cluster's clocks; it overrides the file's header")
 	set.Uint64Var(&flags.skipCount, "skip-rows", 0, "resume an interrupted import after this many rows")
@@ -194,7 +198,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 			printRow(writer, "Already present:", formatCount(count, "row")+" (--overwrite replaces them)")
 		}
 		if count := load.counts.PurgedCount; count > 0 {
-			printRow(writer, "Purged since:", formatCount(count, "row")+" (--restore-purged loads them)")
+			printRow(writer, "Removed since:", formatCount(count, "row")+" (--restore-deleted loads those of point deletes, --restore-purged all)")
 		}
 	})
 }

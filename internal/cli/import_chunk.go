@@ -85,6 +85,11 @@ func (load *importer) sendChunk() {
 		}
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
+			batch.SetSourceTimestamp(load.purges.getSourceTimestamp(row))
+			if !load.flags.restoresDeleted {
+				// A row of this cluster's export existed here, so its absence needs an explanation.
+				batch.RequireNotDeleted(load.header != nil && load.header.ClusterID == load.clusterID)
+			}
 		}
 		load.cluster.WriteAsync(ctx, &batch, func(result client.WriteResult, err error) {
 			commitTimestamps[index] = result.CommitTimestamp
@@ -183,14 +188,22 @@ func (load *importer) countResult(row client.Row, result error, counts *importCo
 	switch {
 	case result == nil:
 		counts.ImportedCount++
+	case errors.Is(result, client.ErrBelowGCThreshold) && load.flags.skipsPurged:
+		counts.PurgedCount++
+	case errors.Is(result, client.ErrBelowGCThreshold):
+		return newInputError("the key %.80s is absent, and the export is older than the history, so a point delete may have removed it; "+
+			"pass --restore-deleted to load such rows, or --skip-purged to leave them out", load.app.formatData(row.Key))
 	case !errors.Is(result, client.ErrPreconditionFailed):
 		return result
 	case !load.flags.overwritesRows && failure.Timestamp != 0:
 		counts.ExistingCount++
 	case load.flags.skipsPurged || load.purges.getComparableTimestamp(row) != 0:
 		counts.PurgedCount++
-	default:
+	case load.flags.restoresDeleted:
 		return load.purges.makeAmbiguityError(row)
+	default:
+		return fmt.Errorf("a point delete has removed the key %.80s, in which case --restore-deleted loads it, or %w",
+			load.app.formatData(row.Key), load.purges.makeAmbiguityError(row))
 	}
 	return nil
 }

@@ -88,6 +88,11 @@ func (filter *purgeFilter) getComparableTimestamp(row client.Row) hlc.Timestamp 
 	return min(row.Timestamp, filter.exportTimestamp)
 }
 
+// getSourceTimestamp returns the timestamp that is stored with the row. A purge with at least that cutoff covers the row.
+func (filter *purgeFilter) getSourceTimestamp(row client.Row) hlc.Timestamp {
+	return cmp.Or(filter.getComparableTimestamp(row), filter.exportTimestamp, filter.startTimestamp)
+}
+
 func (filter *purgeFilter) classifyRow(row client.Row) purgeVerdict {
 	index, exportTimestamp := filter.receipts.index, filter.exportTimestamp
 	if !index.IsCoveredAfter(row.Key, filter.getComparableTimestamp(row), exportTimestamp) {

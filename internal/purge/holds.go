@@ -100,7 +100,9 @@ func (service *Service) putHold(policy *shardpb.GCPolicy, request *pb.CreateHold
 		duration = min(duration, time.Duration(end-now))
 	}
 	record := findHold(policy, request.Name)
-	if record == nil {
+	if record == nil && request.IsRenewal {
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, "the hold %q was released or has expired", request.Name)
+	} else if record == nil {
 		record = &shardpb.HoldRecord{
 			Hold: &pb.Hold{Name: request.Name, Span: request.Span, Timestamp: request.Timestamp, Principal: owner.Principal, IsPending: true},
 		}

@@ -33,6 +33,15 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 	}
 	if match := request.Precondition.GetIfNotPurged(); match != nil {
 		sums.operations += hashOperation('m', match.VersionTimestamp, match.CommittedAfter)
+		if match.IncludesPointDeletes {
+			sums.operations += hashOperation('i', 0, 0)
+		}
+		if match.RequiresHistory {
+			sums.operations += hashOperation('h', 0, 0)
+		}
+	}
+	if source := request.Precondition.GetSourceTimestamp(); source != 0 {
+		sums.operations += hashOperation('t', source, 0)
 	}
 	if request.Purge.GetSeal() {
 		sums.operations += hashOperation('s', 0, 0)

@@ -126,7 +126,7 @@ func ContainsWrite(span keyspan.Span, request *pb.WriteRequest) bool {
 }
 
 // evaluateWrite returns the result that request has if it commits at timestamp: success,
-// PRECONDITION_FAILED, or CONFLICT if another write may still change the precondition's key.
+// the precondition's failure, or CONFLICT if another write may still change the precondition's key.
 func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Timestamp) (storedResult, error) {
 	success, precondition := storedResult{timestamp: timestamp, cutoff: shardpb.GetPurgeCutoff(request)}, request.Precondition
 	if precondition == nil {
@@ -145,30 +145,18 @@ func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Ti
 		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, lsm.ErrClosed)
 	}
 	defer view.Release()
-	_, version, isFound, err := view.Get(precondition.Key, timestamp)
+	failure, err := evaluatePrecondition(view, precondition, timestamp, machine.state.GCThreshold)
 	if err != nil {
 		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, err)
 	}
-	if !isFound {
-		version = 0
-	}
-	isMet := !(precondition.IfAbsent && isFound) && (precondition.IfTimestamp == 0 || precondition.IfTimestamp == uint64(version))
-	if match := precondition.IfNotPurged; isMet && match != nil {
-		// Replicas drop the tombstones at or below the GC threshold at different times.
-		committedAfter := max(hlc.Timestamp(match.CommittedAfter), machine.state.GCThreshold)
-		isMet = !view.IsCoveredAfter(precondition.Key, hlc.Timestamp(match.VersionTimestamp), committedAfter)
-	}
-	if isMet {
-		return success, nil
-	}
-	return storedResult{code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, timestamp: version}, nil
+	return cmp.Or(failure, success), nil
 }
 
 // installWrite stores the versions and tombstones of a write that lies in the shard. versionID
 // orders versions with equal timestamps, and is zero unless the write crosses shards.
 func (machine *Machine) installWrite(request *pb.WriteRequest, commit hlc.Timestamp, versionID tombstone.RequestID) {
 	for _, next := range request.Mutations {
-		machine.installMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete}, commit, versionID)
+		machine.installMutation(mutation{key: next.Key, value: next.Value, isDelete: next.Delete}, commit, getVersionID(request, next.Key, versionID))
 	}
 	for _, deleted := range request.RangeDeletes {
 		machine.tombstones = append(machine.tombstones, tombstone.Tombstone{

@@ -20,7 +20,7 @@ var ErrUnreadable = errors.New("unreadable")
 type Entry struct {
 	Key, Value []byte
 	Timestamp  hlc.Timestamp
-	// ID orders the versions of a key that share a timestamp. Only cross-shard versions have one.
+	// ID orders the versions of a key that share a timestamp. Only cross-shard versions, and those with a source, have one.
 	ID tombstone.RequestID
 	// IsDelete marks a point delete, which has no value.
 	IsDelete bool
@@ -28,6 +28,20 @@ type Entry struct {
 
 // HasID reports whether the entry has a request ID.
 func (entry *Entry) HasID() bool { return entry.ID != tombstone.RequestID{} }
+
+// MakeSourceID returns the ID that stores a source timestamp. It has no client and no sequence, so it loses a
+// tie with a cross-shard version, as the zero ID does.
+func MakeSourceID(source hlc.Timestamp) tombstone.RequestID {
+	return tombstone.RequestID{Timestamp: source}
+}
+
+// GetSourceTimestamp returns the argument of MakeSourceID, or zero for any other ID.
+func (entry *Entry) GetSourceTimestamp() hlc.Timestamp {
+	if entry.ID != MakeSourceID(entry.ID.Timestamp) {
+		return 0
+	}
+	return entry.ID.Timestamp
+}
 
 // Compare defines the order of entries: by ascending key, then newest version first.
 func (entry *Entry) Compare(other *Entry) int {

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"bytes"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/table"
+	"github.com/wilvane/tidemark/internal/tombstone"
+)
+
+// evaluatePrecondition returns the failure of precondition at timestamp, or a zero result if it is met.
+func evaluatePrecondition(view *lsm.View, precondition *pb.Precondition, timestamp, gcThreshold hlc.Timestamp) (storedResult, error) {
+	_, version, isFound, err := view.Get(precondition.Key, timestamp)
+	failed := storedResult{code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, timestamp: version}
+	if err != nil || precondition.IfAbsent && isFound || precondition.IfTimestamp != 0 && precondition.IfTimestamp != uint64(version) {
+		return failed, err
+	}
+	match := precondition.IfNotPurged
+	if match == nil {
+		return storedResult{}, nil
+	}
+	// Replicas drop the tombstones and point deletes at or below the GC threshold at different times.
+	committedAfter := max(hlc.Timestamp(match.CommittedAfter), gcThreshold)
+	if view.IsCoveredAfter(precondition.Key, hlc.Timestamp(match.VersionTimestamp), committedAfter) {
+		return failed, nil
+	}
+	if match.IncludesPointDeletes && !isFound {
+		if deleted, err := view.FindPointDelete(precondition.Key, timestamp); err != nil || deleted > committedAfter {
+			return failed, err
+		}
+	}
+	if match.RequiresHistory && !isFound && hlc.Timestamp(match.CommittedAfter) < gcThreshold {
+		return storedResult{code: pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, timestamp: gcThreshold}, nil
+	}
+	return storedResult{}, nil
+}
+
+// getVersionID returns the ID of the version that request gives key. crossShardID is zero unless request crosses shards.
+func getVersionID(request *pb.WriteRequest, key []byte, crossShardID tombstone.RequestID) tombstone.RequestID {
+	if source := request.Precondition.GetSourceTimestamp(); source != 0 && crossShardID == (tombstone.RequestID{}) && bytes.Equal(key, request.Precondition.Key) {
+		return table.MakeSourceID(hlc.Timestamp(source))
+	}
+	return crossShardID
+}
