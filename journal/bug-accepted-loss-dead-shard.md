@@ -10,6 +10,9 @@ accepted no put or purge, and `recover` did nothing. After the loss of the manif
 **Not fixed.** No operation creates a shard again without its rows, and none was attempted. The start error and the runbook say that the shard stays unavailable.
 Restore the file, or export the other shards into a new cluster.
 
+Starting the replica from its checkpoint without tables was considered, and is unsafe. The directory may be a backup from before the cluster grew. A leader could then append to the
+emptied replica, which would answer without its rows. The tables may go only in the recovery election itself, and `recover` has no permit for a shard without a running replica.
+
 **Test.** `TestSoleVoterServesItsShardAfterAnAcceptedLoss`, expected to fail.
 
 **Cost.** None.

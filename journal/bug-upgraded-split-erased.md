@@ -1,19 +1,16 @@
-# A replica that release 0.1.0 moved away is erased without its logged split
+# A replica that release 0.1.0 moved away was erased without its logged split
 
-State: open
+State: fixed
 
-The [journal on pending splits](pending-splits.md) admitted it. Release 0.1.0 could move a parent's replica before a quorum held the child. If the upgrade falls into those seconds, the moved replica
-is erased without applying the split in its log, and the child has one copy fewer until its peers send a snapshot. Losing rows takes two more lost disks in that time.
+The [journal on pending splits](pending-splits.md) admitted it. Release 0.1.0 could move a parent's replica before a quorum held the child. If the upgrade fell into those seconds, the moved replica
+was erased without applying the split in its log, and the child had one copy fewer until its peers sent a snapshot. Losing rows took two more lost disks in that time.
 
-**Options, considered and not built.**
+**Cause.** A removal did not look at the replica's log.
 
-| Option | Why not |
-|---|---|
-| Apply the logged split | The entry may be a deposed leader's. Only its index and term prove the commit, and a descriptor has neither. |
-| Take the child's ID in the catalog as the proof | It does not prove that this entry, at this index, created the child. A wrong guess makes a replica that differs from its peers. |
-| Ask the peers, as 0.1.0 did | They forget the split once it is finished, and may all have left. Without a timeout, erasure would never finish. |
-| Keep the files until the child has a quorum | The copy is useless unless it is applied. |
+**Fix.** A replica that has left its shard stays while its log has an unapplied split that nothing decides. Each proposal of a split gets new shard IDs, in 0.1.0 too, so a route with the child's ID and
+start key proves that this entry was committed. The replica then applies it, and is removed afterwards. Any other shard that holds the key at a later generation disproves it. An earlier review
+had rejected this proof, on the wrong assumption that two entries can name one child. The rule applies to every removal, because an entry does not name its release.
 
-The last three would change every removal, and need the exhaustive check of splits first. The upgrade steps avoid the case.
+**Test.** `TestReplicaRemovedByTheFirstReleaseKeepsItsLoggedSplit`. It was not reproduced on real processes, and the exhaustive check of splits has no moves of 0.1.0.
 
-**Test.** `TestReplicaRemovedByTheFirstReleaseKeepsItsLoggedSplit` is expected to fail.
+**Cost.** Such a removal waits for the child's route, and then for the node's next report. Erasure on that node waits with it.

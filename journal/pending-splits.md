@@ -21,8 +21,8 @@ The leader refuses descriptor changes when it proposes them. Refusing them in `A
 no `FinishSplit`. The generation in each command makes the leader's check sufficient.
 
 One pending split was planned, but the field is a list. It reuses the field in which 0.1.0 stored its last 64 splits, so that all of those are
-pending after an upgrade, and no snapshot skips one. A replica that 0.1.0 had already removed is erased without asking. If its child had
-no quorum at the upgrade, the child has one copy fewer until its peers send a snapshot.
+pending after an upgrade, and no snapshot skips one. A replica that 0.1.0 had already removed
+[first applies its split](bug-upgraded-split-erased.md).
 
 ## Exhaustive check
 

@@ -121,7 +121,7 @@ func (store *Store) ObserveDescriptor(descriptor *pb.ShardDescriptor) {
 	store.removeGivenUpShards(descriptor)
 	local := store.shardsByID[descriptor.GetShardID()]
 	if local != nil && descriptor.HasHistoryOf(local.getHistory()) && provesRemoval(descriptor, local.replicaID) {
-		store.removeShard(local)
+		store.removeDepartedShard(local, descriptor)
 	}
 }
 
@@ -226,7 +226,7 @@ func (store *Store) deliverMessage(message *replica.Message) {
 	case local.getEpoch() != 0 && local.getEpoch() != message.Epoch:
 		// The sender's lineage may lack that epoch. The descriptor of its snapshot decides.
 	case local.replicaID.GetSequence() < message.To.GetSequence(), local.replicaID == message.To && message.Kind == replica.KindRemoved:
-		store.removeShard(local)
+		store.removeDepartedShard(local, nil)
 	}
 	if message.Kind == replica.KindMissing || message.Kind == replica.KindRemoved || message.Kind == replica.KindErased {
 		return

@@ -111,7 +111,7 @@ func (store listener) OnCheckpointFinished(finished *replica.Replica) {
 }
 
 func (store listener) OnRemoved(removed *replica.Replica) {
-	store.removeShard(store.shardsByID[removed.GetShardID()])
+	store.removeDepartedShard(store.shardsByID[removed.GetShardID()], nil)
 }
 
 func (store listener) OnStorageError(failed *replica.Replica, err error) {
