@@ -109,8 +109,11 @@ func (service *Service) attemptPolicyUpdate(caller policyCaller, change func(*sh
 		if err := policy.UnmarshalVT(old); err != nil {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "decode the GC policy: %v", err)
 		}
-		retention := selectRetention(getPolicyRetention(policy), options.Directory.ListNodes())
-		isFirst := policy.Version == 0
+		retention, isFirst := getPolicyRetention(policy), policy.Version == 0
+		// Until this node's copy of the directory has the policy, its node records may be older than those that selected the retention.
+		if isFirst || options.Directory.IsLeader() && policy.Version == service.policy.GetVersion() {
+			retention = selectRetention(retention, options.Directory.ListNodes())
+		}
 		if isTooEarly = isFirst && (retention == Retention{} || !options.Clock.HasReference()); isTooEarly {
 			return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cluster has no GC policy until more than half of its nodes run")
 		}
