@@ -10,11 +10,11 @@ import (
 const maxWrongClockCount = 2
 
 // findMedianClock returns the median of the sorted wallTimes, which are the known clocks of nodeCount nodes and
-// include ownTime. It fails while a minority of the nodes could have determined the result, because a timestamp
-// that was issued too far ahead cannot be taken back.
-func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount int, maxOffset time.Duration) (hlc.Timestamp, bool) {
+// include ownTime. It fails while a minority of at most maxWrongCount nodes could have determined the result,
+// because a timestamp that was issued too far ahead cannot be taken back.
+func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount, maxWrongCount int, maxOffset time.Duration) (hlc.Timestamp, bool) {
 	median := min(max(ownTime, wallTimes[(len(wallTimes)-1)/2]), wallTimes[len(wallTimes)/2])
-	wrongCount := min(maxWrongClockCount, (nodeCount-1)/2)
+	wrongCount := min(maxWrongCount, (nodeCount-1)/2)
 	if len(wallTimes) > 2*wrongCount {
 		return median, true
 	}
@@ -26,7 +26,7 @@ func findMedianClock(wallTimes []hlc.Timestamp, ownTime hlc.Timestamp, nodeCount
 				agreeingCount++
 			}
 		}
-		if agreeingCount > min(maxWrongClockCount, nodeCount/2) {
+		if agreeingCount > min(maxWrongCount, nodeCount/2) {
 			return candidate, true
 		}
 	}

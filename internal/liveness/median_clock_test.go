@@ -63,3 +63,39 @@ func TestLongRoundTripsGiveAClockReference(t *testing.T) {
 		}
 	})
 }
+
+// The three wrong clocks, of nine, are the first that the restarted node knows.
+func TestRestartedNodeWaitsForAMajorityOfTheLiveClocks(t *testing.T) {
+	runSeeds(t, 9, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		const offset = 30 * 24 * time.Hour
+		nodes[9].process.Kill()
+		setRightClocksBlocked := func(isBlocked bool) {
+			for id := range identity.NodeID(6) {
+				world.SetBlocked(id+1, 9, isBlocked)
+			}
+		}
+		setRightClocksBlocked(true)
+		nodes[9] = startNode(world, 9, 9)
+		for _, node := range nodes[7:] {
+			node.process.SetClockOffset(offset)
+		}
+		clock := nodes[9].options.Clock
+		world.RunFor(Timeout - HeartbeatInterval/2)
+		require.False(t, clock.HasReference())
+		setRightClocksBlocked(false)
+		world.RunFor(time.Second)
+		require.WithinDuration(t, world.GetWallTime(), clock.GetReferenceTime().ToTime(), maxOffset)
+	})
+}
+
+// Three nodes can be the majority of a shard, which must serve whatever the other nodes do.
+func TestRestartedNodeTakesThreeAgreeingClocksOnceTheOtherPeersAreDown(t *testing.T) {
+	runSeeds(t, 9, func(t *testing.T, world *simenv.World, nodes []*testNode) {
+		for _, node := range nodes[3:] {
+			node.process.Kill()
+		}
+		restarted := startNode(world, 9, 9)
+		world.RunFor(time.Second)
+		require.True(t, restarted.options.Clock.HasReference())
+	})
+}

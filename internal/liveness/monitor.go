@@ -303,15 +303,17 @@ func (monitor *Monitor) updateClockReference() {
 	}
 	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
 	wallTimes := append(monitor.wallTimes[:0], wallTime)
+	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(monitor.peers), maxWrongClockCount
 	for _, state := range monitor.sortedPeers {
 		if state.wallOrigin != 0 {
 			wallTimes = append(wallTimes, state.wallOrigin.Add(now))
+		} else if state.isLive && !clock.HasReference() {
+			maxWrongCount = nodeCount // While more clocks may arrive, only a majority of all nodes decides.
 		}
 	}
 	monitor.wallTimes = wallTimes
 	slices.Sort(wallTimes)
-	clock := monitor.options.Clock
-	if median, isFound := findMedianClock(wallTimes, wallTime, 1+len(monitor.peers), clock.GetMaxOffset()); isFound {
+	if median, isFound := findMedianClock(wallTimes, wallTime, nodeCount, maxWrongCount, clock.GetMaxOffset()); isFound {
 		clock.SetReference(median)
 		monitor.stats.ClockOffset = time.Duration(wallTime - median)
 	} else if clock.HasReference() {
