@@ -28,7 +28,8 @@ type erasureState struct {
 	lowest watermark.Map
 	// reportedErasedThrough is the base of the cluster's watermarks.
 	reportedErasedThrough hlc.Timestamp
-	clockSteps            hlc.StepFilter
+	// clockSteps delays a forward step by getClockStepDelay, and historySteps by the whole history.
+	clockSteps, historySteps hlc.StepFilter
 	// policy is nil until the node knows the cluster's.
 	policy atomic.Pointer[shardpb.GCPolicy]
 }
@@ -60,13 +61,23 @@ func (store *Store) getGCInterval() time.Duration {
 }
 
 // getGCTime returns the time from which the history is measured. A brief forward step of most clocks does not
-// end the history. A lasting one is followed before the rows that were deleted after it are due.
+// end the history. Of a lasting one, all but getMaxGCLag is followed, because it may be the end of a suspension.
+// The rest waits until the versions from before the step have left the history.
 func (store *Store) getGCTime() hlc.Timestamp {
-	return store.maintenance.erasure.clockSteps.GetTime(store.options.Clock, store.getClockStepDelay())
+	erasure, clock := &store.maintenance.erasure, store.options.Clock
+	return store.limitGCLag(erasure.historySteps.GetTime(clock, store.getHistory()), erasure.clockSteps.GetTime(clock, store.getClockStepDelay()))
+}
+
+// getMaxGCLag returns how far the GC threshold may fall behind its schedule without delaying getScheduledErasureTarget.
+func (store *Store) getMaxGCLag() time.Duration { return 2 * store.getErasureSlack() }
+
+// limitGCLag returns the time closest to preferred that is at most latest, and within getMaxGCLag of the physical time if latest is.
+func (store *Store) limitGCLag(preferred, latest hlc.Timestamp) hlc.Timestamp {
+	return min(max(preferred, store.options.Clock.GetPhysicalTime().Add(-store.getMaxGCLag())), latest)
 }
 
 func (store *Store) getClockStepDelay() time.Duration {
-	return min(store.getHistory(), 2*store.getErasureSlack(), time.Hour)
+	return min(store.getHistory(), store.getMaxGCLag(), time.Hour)
 }
 
 // limitGCTime returns the time from which a leader measures the history. A new process cannot tell an outage from
@@ -74,17 +85,20 @@ func (store *Store) getClockStepDelay() time.Duration {
 func (store *Store) limitGCTime(local *localShard, gcTime hlc.Timestamp) hlc.Timestamp {
 	erasure, state := &store.maintenance.erasure, local.replica.GetState()
 	age := erasure.clockSteps.GetAge(store.options.Clock)
-	if age >= store.getClockStepDelay() || state.GCThreshold == 0 {
+	if age >= store.getHistory() || state.GCThreshold == 0 {
 		return gcTime
 	}
-	lastTime := state.GCThreshold.Add(state.GCPolicy.GetHistory())
-	if state.AppliedTerm < local.replica.GetRoute().Term { // The log may hold a later threshold.
-		return min(gcTime, lastTime)
+	limit := state.GCThreshold.Add(state.GCPolicy.GetHistory())
+	if state.AppliedTerm >= local.replica.GetRoute().Term { // Otherwise the log may hold a later threshold.
+		if local.maxStartTime == 0 {
+			local.maxStartTime = limit.Add(store.getGCInterval() - age)
+		}
+		limit = local.maxStartTime.Add(age)
 	}
-	if local.maxStartTime == 0 {
-		local.maxStartTime = lastTime.Add(store.getGCInterval() - age)
+	if age >= store.getClockStepDelay() {
+		return store.limitGCLag(limit, gcTime)
 	}
-	return min(gcTime, local.maxStartTime.Add(age))
+	return min(gcTime, limit)
 }
 
 // getShardErasureTarget returns the watermark that a replica should reach, given its GC threshold. It
