@@ -1,17 +1,41 @@
 # A latest scan has the later of two puts and lacks the earlier
 
-State: open
+State: partly fixed
 
-**Found by:** the project's own review; the manual or the journal admitted it, and a model tester of the clients' record showed it without
-clock skew.
+- **Found by** the project's own review. A model tester of the clients' record showed it without clock skew.
+- **Symptom.** A client put a key on one shard, waited, and put a key on another. A latest scan returned only the second, even when both
+  puts were sent after its first page.
+- **Cause.** The scan reads at the highest timestamp that its shards report, and the other shards go on stamping below that until the scan
+  reaches them. One shard can be ahead because of skew, a restart's floor, or a read ahead of the clock.
+- **Fix.** Before a latest scan returns its first page, each shard that it has yet to read commits an entry at or above its timestamp. No
+  write that is sent after that answer is in the scan, whatever the clocks. A multi-get or a single page has read all of its shards anyway.
+- **Test.** `TestLatestScanHasNoPutThatWasSentAfterItsFirstPage`. The reproduction on five processes, which failed in its first round, passes.
+- **Cost.** The first page of a latest scan over several shards takes another round trip, and an empty entry on each remaining shard that is
+  below its timestamp. It fails if one of them cannot commit. A shard that is ahead of the clocks moves the others of the scan ahead too.
 
-**How it showed:** A client put a key on one shard, waited, and put a key on another. A concurrent latest scan returned only the second.
+## What is left
 
-**Cause:** The scan reads at the highest timestamp that its shards report. The first shard reports before both puts, and then stamps its put
-ahead of the clocks, because of skew or a read ahead of the clock. The second leader has not heard of that timestamp, so its later put gets
-a lower one.
+Both puts are sent while the first call of the read runs. `TestLatestScanThatHasALaterPutHasTheEarlierOne` shows it.
 
-**What is left:** No fix was attempted. Each leader would have to stop stamping between its report and the read's timestamp, which stalls
-writes behind every scan of several shards.
+**No protocol has all three of these properties:**
 
-**Test:** `TestLatestScanThatHasALaterPutHasTheEarlierOne` in `internal/simulation`.
+1. A read of several shards is the state at one timestamp, and respects the order of writes that share no shard and no caller's state.
+2. A write waits for no reader, and for no node outside its own shards.
+3. A read finishes although writes to its keys continue.
+
+*Proof.* Let shards A and B have no node in common, and delay every message between them. By 2, both keep acknowledging writes. Deliver the
+reader's messages one at a time, and in each gap between two deliveries complete a write on A and one on B. By 3 the read finishes, at some
+timestamp R. Writes before the read are in it, and late enough ones are above R. Within a gap neither shard can tell which write came first,
+so by 1 both writes are in the read, or neither is. Take the last gap whose writes are in it. The delivery that ends it reaches at most one
+shard, say A. Now move that delivery, and A's next write, before B's write of that gap. With unbounded clock errors no node can tell the
+difference, so the read has the same rows. It has B's write, and lacks A's, which was acknowledged before B's was sent. That contradicts 1.
+
+So any fix gives up 2 or 3. These designs were worked through, and none was built:
+
+| Design | Gives up | Why it is worse than the bug |
+|---|---|---|
+| One source of timestamps, or a wait for the clocks' error after each commit | 2 | Every write depends on one shard, or takes 500 ms and still trusts the clocks. |
+| Read again until no write to the keys ran meanwhile | 3 | A tenant that writes once per round trip can never be scanned or exported. |
+| Leaders stop stamping from their report until they learn R | 2 | Overlapping reads starve the writes. Queueing the reads behind them deadlocks across shards, as does a write that is prepared on one side. |
+| Leaders withhold the commit of later entries until every shard has passed R | 2 | No deadlock, but every write of a shard waits for the slowest shard of any reader. A timeout must fail the read, so one slow node delays healthy shards' writes and fails reads. |
+| The same for acknowledgements of the read's keys only | 2 | The least harmful. It has that fault for those keys, takes five rounds instead of two, and a get can still reveal the earlier write. |

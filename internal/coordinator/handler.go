@@ -47,6 +47,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(&span, func(state *shard.State) *coordinatorpb.ShardResponse {
 			return &coordinatorpb.ShardResponse{Timestamp: uint64(state.HighestTimestamp)}
 		})
+	case request.ReachTimestamp != 0:
+		handler.reachTimestamp()
 	case request.GetVoterReport:
 		store.PollVoter(handler.shardID, hlc.Timestamp(request.Floor), func(report *storepb.VoterReport) {
 			handler.finish(&coordinatorpb.ShardResponse{VoterReport: report})

@@ -10,6 +10,7 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/routing"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // maxPageTime ends a page that is still visiting shards, or skipping deleted rows.
@@ -36,14 +37,39 @@ func (job *job) findReadTimestampOfKeys(keys keySet, span keyspan.Span, respond 
 		}
 		call.start()
 	}
-	job.visitShards(keys, listAllKeys(), visit, func(highest hlc.Timestamp, failure *pb.Error) {
+	job.visitShards(keys, listAllKeys(), visit, job.makeFanOutHandler(respond, func(highest hlc.Timestamp) {
+		done(uint64(max(highest, hlc.MinValidTimestamp)))
+	}))
+}
+
+// fenceSpan calls done once every write that is sent to span afterwards commits above timestamp. It passes a failure to respond instead.
+func (job *job) fenceSpan(span keyspan.Span, timestamp uint64, respond Responder, done func()) {
+	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{ReachTimestamp: timestamp}
+	}
+	visit := func(key []byte, done func(*coordinatorpb.ShardResponse)) {
+		job.newKeyCall(key, buildRequest, done).start()
+	}
+	job.visitShards(spanSet{span}, listAllKeys(), visit, job.makeFanOutHandler(respond, func(hlc.Timestamp) { done() }))
+}
+
+func (handler *shardHandler) reachTimestamp() {
+	store := handler.coordinator.options.Store
+	store.WaitForCutoff(handler.shardID, hlc.Timestamp(handler.request.ReachTimestamp), func(_ *shard.Machine, failure *pb.Error) {
+		handler.finishCovered(store.GetRoute(handler.shardID).GetShard(), &coordinatorpb.ShardResponse{Error: failure})
+	})
+}
+
+// makeFanOutHandler returns the callback of a fan-out whose failure ends the job with a call of respond.
+func (job *job) makeFanOutHandler(respond Responder, done func(highest hlc.Timestamp)) func(hlc.Timestamp, *pb.Error) {
+	return func(highest hlc.Timestamp, failure *pb.Error) {
 		if failure != nil {
 			job.isCancelled = true
 			respond(&pb.Response{Error: failure})
 			return
 		}
-		done(uint64(max(highest, hlc.MinValidTimestamp)))
-	})
+		done(highest)
+	}
 }
 
 func (job *job) serveGet(get *pb.GetRequest, respond Responder) {
@@ -71,6 +97,8 @@ type pageScan struct {
 	remaining     keyspan.Span
 	readTimestamp uint64
 	startTime     time.Duration
+	// needsFence is set if readTimestamp is the highest of several shards', so that the others may be below it.
+	needsFence bool
 	// parts holds the encoded rows of each shard that had any.
 	parts     [][]byte
 	rowCount  uint32
@@ -113,6 +141,7 @@ func (scan *pageScan) readShard() {
 			switch {
 			case response == nil:
 				job.coordinator.stats.MultiShardReadCount++
+				scan.needsFence = true
 				job.findReadTimestamp(scan.remaining, scan.respond, scan.start)
 			case response.Error != nil:
 				scan.respond(convertResponse(response))
@@ -148,5 +177,10 @@ func (scan *pageScan) finish(remaining *pb.Span) {
 	} else {
 		page.EncodedRows = bytes.Join(scan.parts, nil)
 	}
-	scan.respond(&pb.Response{Scan: page})
+	sendPage := func() { scan.respond(&pb.Response{Scan: page}) }
+	if scan.needsFence && remaining != nil { // A later page must not have a write that is sent after this one.
+		scan.job.fenceSpan(remaining.GetKeySpan(), scan.readTimestamp, scan.respond, sendPage)
+	} else {
+		sendPage()
+	}
 }

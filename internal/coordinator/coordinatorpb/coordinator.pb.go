@@ -42,6 +42,8 @@ type ShardRequest struct {
 	Command *shardpb.Command `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
 	// Return the timestamp of a latest read of the shard's keys in [key, end).
 	GetReadTimestamp bool `protobuf:"varint,9,opt,name=get_read_timestamp,json=getReadTimestamp,proto3" json:"get_read_timestamp,omitempty"`
+	// Return once the shard has committed an entry at or above this timestamp.
+	ReachTimestamp uint64 `protobuf:"fixed64,60,opt,name=reach_timestamp,json=reachTimestamp,proto3" json:"reach_timestamp,omitempty"`
 	// Return the replica's report, once the node's floor is durably at or above floor.
 	GetVoterReport bool   `protobuf:"varint,10,opt,name=get_voter_report,json=getVoterReport,proto3" json:"get_voter_report,omitempty"`
 	Floor          uint64 `protobuf:"fixed64,13,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -164,6 +166,13 @@ func (x *ShardRequest) GetGetReadTimestamp() bool {
 		return x.GetReadTimestamp
 	}
 	return false
+}
+
+func (x *ShardRequest) GetReachTimestamp() uint64 {
+	if x != nil {
+		return x.ReachTimestamp
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetGetVoterReport() bool {
@@ -768,7 +777,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xa3\b\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xcc\b\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -780,7 +789,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12.\n" +
 	"\arequest\x18\a \x01(\v2\x14.tidemark.v1.RequestR\arequest\x124\n" +
 	"\acommand\x18\b \x01(\v2\x1a.tidemark.shard.v1.CommandR\acommand\x12,\n" +
-	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12(\n" +
+	"\x12get_read_timestamp\x18\t \x01(\bR\x10getReadTimestamp\x12'\n" +
+	"\x0freach_timestamp\x18< \x01(\x06R\x0ereachTimestamp\x12(\n" +
 	"\x10get_voter_report\x18\n" +
 	" \x01(\bR\x0egetVoterReport\x12\x14\n" +
 	"\x05floor\x18\r \x01(\x06R\x05floor\x12!\n" +
