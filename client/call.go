@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -83,7 +84,7 @@ func (client *Client) issueIDs(calls []*call) {
 	for _, call := range calls {
 		if call.retry.Operation == routing.OperationWrite && call.id.sequence == 0 {
 			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
-			call.id.timestamp = timestamp
+			call.id.timestamp = cmp.Or(Timestamp(call.retry.GetRequiredIDTimestamp()), timestamp)
 		}
 	}
 }

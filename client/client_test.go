@@ -350,3 +350,29 @@ func FuzzDecodePage(f *testing.F) {
 		}
 	})
 }
+
+func TestExpiredWriteTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied(t *testing.T) {
+	for name, isFirstOutcomeUnknown := range map[string]bool{"not applied": false, "unknown": true} {
+		t.Run(name, func(t *testing.T) {
+			required := uint64(NewTimestamp(time.Now().Add(24 * time.Hour)))
+			losesResponse := isFirstOutcomeUnknown
+			cluster := startScriptedCluster(t, func(node uint32, request *pb.Request) *pb.Response {
+				switch {
+				case losesResponse:
+					losesResponse = false
+					return newRefusal(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+				case request.Write.Id.Timestamp != required:
+					return &pb.Response{Error: &pb.Error{Code: pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, Timestamp: required}}
+				}
+				return acknowledgeWrite(node, request)
+			})
+			_, err := cluster.dial(t, Options{}).Put(t.Context(), []byte("key"), nil)
+			if isFirstOutcomeUnknown {
+				require.ErrorIs(t, err, ErrOutcomeUnknown)
+			} else {
+				require.NoError(t, err)
+			}
+			require.Len(t, cluster.waitForWrites(t, 2), 2)
+		})
+	}
+}

@@ -18,7 +18,7 @@ const abortBackoff = 50 * time.Millisecond
 func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 	job.transferTime = routing.GetTransferTime(write.GetBatchBytes())
 	if len(write.RangeDeletes) == 0 || write.Cutoff != 0 || shardpb.IsSealing(write) {
-		job.sendWrite(write, write.Cutoff, respond)
+		job.sendWrite(write, write.Cutoff, 0, respond)
 		return
 	}
 	job.coordinator.findCutoff(write.NewCutoffRequest().GetTimestamp, job.isDirectory, func(cutoff hlc.Timestamp, failure *pb.Error) {
@@ -26,12 +26,13 @@ func (job *job) forwardWrite(write *pb.WriteRequest, respond Responder) {
 			respond(&pb.Response{Error: failure})
 			return
 		}
-		job.sendWrite(write, uint64(cutoff), respond)
+		job.sendWrite(write, uint64(cutoff), 0, respond)
 	})
 }
 
-// sendWrite gives a write without an ID one of the node's own, and a new one after each abort.
-func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Responder) {
+// sendWrite gives a write without an ID one of the node's own, and a new one after each abort, or if the home shard
+// requires another timestamp. idTimestamp is that timestamp, or zero.
+func (job *job) sendWrite(original *pb.WriteRequest, cutoff, idTimestamp uint64, respond Responder) {
 	coordinator, startTime := job.coordinator, job.getTime()
 	write := &pb.WriteRequest{
 		Id: original.Id, LowestUnansweredSequence: original.LowestUnansweredSequence,
@@ -39,26 +40,28 @@ func (job *job) sendWrite(original *pb.WriteRequest, cutoff uint64, respond Resp
 		Precondition: original.Precondition, Purge: original.Purge, HomePosition: original.HomePosition, SealChange: original.SealChange,
 	}
 	if original.Id == nil {
-		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: uint64(coordinator.options.Clock.GetPhysicalTime())}
+		write.Id = &pb.RequestId{ClientId: coordinator.clientID, Timestamp: cmp.Or(idTimestamp, uint64(coordinator.options.Clock.GetPhysicalTime()))}
 		write.Id.Sequence, write.LowestUnansweredSequence = coordinator.sequencer.Issue()
 		write.HomePosition = cmp.Or(write.HomePosition, write.FindHomePosition())
 	}
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{Request: &pb.Request{Direct: true, Write: write}}
 	}
-	call := job.newKeyCall(write.GetHomeKey(), buildRequest, func(response *coordinatorpb.ShardResponse) {
+	call := job.newKeyCall(write.GetHomeKey(), buildRequest, nil)
+	call.done = func(response *coordinatorpb.ShardResponse) {
 		if original.Id == nil {
 			coordinator.sequencer.Release(write.Id.Sequence)
-			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED && !job.hasExpired(startTime) {
+			required := call.retry.GetRequiredIDTimestamp()
+			if response.Error != nil && (response.Error.Code == pb.ErrorCode_ERROR_CODE_ABORTED || required != 0) && !job.hasExpired(startTime) {
 				remaining := *job
 				remaining.timeout -= job.getTime() - startTime
 				remaining.timeout = max(remaining.timeout, 1)
-				coordinator.scheduleRetry(abortBackoff, func() { remaining.sendWrite(original, cutoff, respond) })
+				coordinator.scheduleRetry(abortBackoff, func() { remaining.sendWrite(original, cutoff, required, respond) })
 				return
 			}
 		}
 		respond(convertResponse(response))
-	})
+	}
 	call.isWrite = true
 	call.start()
 }

@@ -69,6 +69,13 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		return
 	}
 	id, proposer := shardpb.ConvertRequestID(request.Id), &replica.leadership.proposer
+	if id.Timestamp < replica.machine.GetRequestThreshold() {
+		respondToSender := respond
+		respond = func(response *pb.Response) {
+			replica.AddRequiredIDTimestamp(response.Error, id.Timestamp)
+			respondToSender(response)
+		}
+	}
 	mustDefer := proposer.mustDeferWrite(id)
 	if !mustDefer && proposer.answerRetry(id, request, respond) {
 		return

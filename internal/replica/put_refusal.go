@@ -19,7 +19,7 @@ func (replica *Replica) GetPutRefusal() string {
 	failure := replica.checkLeader()
 	if threshold := replica.machine.GetRequestThreshold(); failure == nil && replica.host.Clock.GetPhysicalTime() < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED,
-			"shard %d refuses writes until %s: it evicted request IDs up to that time while most clocks were further ahead",
+			"shard %d refuses writes until %s, unless the client adapts its request IDs: it evicted IDs up to that time while most clocks were ahead",
 			replica.shardID, threshold.ToTime().UTC().Format(time.RFC3339))
 	}
 	if failure == nil {

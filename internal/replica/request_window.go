@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -18,7 +20,37 @@ func computeRequestWindow(clock *hlc.Clock) (oldest, newest hlc.Timestamp) {
 }
 
 func (replica *Replica) checkRequestTimestamp(timestamp hlc.Timestamp) *pb.Error {
-	return CheckRequestTimestamp(replica.host.Clock, timestamp)
+	failure := CheckRequestTimestamp(replica.host.Clock, timestamp)
+	if failure != nil && timestamp != 0 && timestamp == replica.getRequiredIDTimestamp() {
+		return nil
+	}
+	return failure
+}
+
+// getRequiredIDTimestamp returns the shard's request threshold if that refuses IDs which the clocks permit, as after the
+// eviction of IDs from clocks that were ahead. Otherwise it returns zero.
+func (replica *Replica) getRequiredIDTimestamp() hlc.Timestamp {
+	threshold := replica.machine.GetRequestThreshold()
+	if threshold == 0 || !replica.host.Clock.HasReference() {
+		return 0
+	}
+	if oldest, _ := replica.getRequestWindow(); threshold <= oldest {
+		return 0
+	}
+	return threshold
+}
+
+// AddRequiredIDTimestamp adds the result of getRequiredIDTimestamp to the REQUEST_EXPIRED of an idTimestamp below it, so that
+// the sender can choose an ID that the shard accepts. failure may be nil.
+func (replica *Replica) AddRequiredIDTimestamp(failure *pb.Error, idTimestamp hlc.Timestamp) {
+	if failure.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED {
+		return
+	}
+	if required := replica.getRequiredIDTimestamp(); idTimestamp < required {
+		failure.Timestamp = uint64(required)
+		failure.Message = fmt.Sprintf("id.timestamp %d is below %d, up to which shard %d has evicted results; "+
+			"an earlier attempt may have been applied", idTimestamp, required, replica.shardID)
+	}
 }
 
 // CheckRequestTimestamp refuses an ID that is too old, or whose result would be kept too long. clock has a reference.

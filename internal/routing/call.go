@@ -119,6 +119,7 @@ func (call *Call) ReadResponse(response *pb.Response) *pb.Error {
 
 // HandleFailure records a failed attempt. It reports whether another may follow, and whether that needs a new request ID.
 func (call *Call) HandleFailure(failure *pb.Error) (isRetryable, needsNewID bool) {
-	needsNewID = failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED && call.Operation == OperationWrite
-	return call.RecordFailure(failure) || needsNewID, needsNewID
+	isRetryable = call.RecordFailure(failure)
+	needsNewID = call.Operation == OperationWrite && (failure.Code == pb.ErrorCode_ERROR_CODE_ABORTED || call.GetRequiredIDTimestamp() != 0)
+	return isRetryable || needsNewID, needsNewID
 }

@@ -89,6 +89,15 @@ func (retry *Retry) RecordFailure(failure *pb.Error) (isRetryable bool) {
 	return IsRouteFailure(failure)
 }
 
+// GetRequiredIDTimestamp returns the timestamp that a new ID needs, if the last attempt was refused for a lower one and no
+// attempt can have been applied. Otherwise it returns zero.
+func (retry *Retry) GetRequiredIDTimestamp() uint64 {
+	if retry.mayHaveApplied || retry.lastFailure.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED {
+		return 0
+	}
+	return retry.lastFailure.Timestamp
+}
+
 // GetBackoff returns the delay before the next attempt, given the request's current route and a
 // random jitter in [0, 1). A newer route is tried at once.
 func (retry *Retry) GetBackoff(route *pb.Route, jitter float64) time.Duration {

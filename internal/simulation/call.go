@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -56,6 +57,7 @@ func (call *call) issueID() {
 	write.Id = &pb.RequestId{
 		ClientId: client.id, Timestamp: uint64(hlc.FromTime(client.cluster.world.GetWallTime().Add(client.clockOffset))),
 	}
+	write.Id.Timestamp = cmp.Or(call.retry.GetRequiredIDTimestamp(), write.Id.Timestamp)
 	write.Id.Sequence, write.LowestUnansweredSequence = client.sequencer.Issue()
 	call.ownsID = true
 }

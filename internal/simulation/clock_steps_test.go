@@ -82,8 +82,9 @@ func TestShardExplainsARefusalAfterTooManyClientsHadWrongClocks(t *testing.T) {
 	scenario.restartAhead(offset + 2*time.Hour)
 	scenario.correctClocks()
 	scenario.runFor(time.Second)
-	scenario.client = scenario.newClient(true, 3*time.Second)
-	require.NotNil(t, scenario.tryWrite(scenario.makePut(1)))
+	put := scenario.makePut(1)
+	put.Id = &pb.RequestId{ClientId: 1, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))}
+	require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, scenario.serveWrite(scenario.machines[0], put).Error.GetCode())
 	require.Contains(t, scenario.listVoters()[0].node.Store.GetPutRefusal(firstShard), "refuses writes until 2027-01-02T00:00")
 }
 

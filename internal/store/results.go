@@ -9,5 +9,7 @@ import (
 // FindResult is Machine.FindResult on a local replica. Only a callback of a successful ReadState may call it.
 func (store *Store) FindResult(id identity.ShardID, requestID tombstone.RequestID, fingerprint shard.Fingerprint) (shard.Result, bool) {
 	target := store.shardsByID[id].replica
-	return target.GetMachine().FindResult(target.GetState(), requestID, func() shard.Fingerprint { return fingerprint })
+	result, isFound := target.GetMachine().FindResult(target.GetState(), requestID, func() shard.Fingerprint { return fingerprint })
+	target.AddRequiredIDTimestamp(result.Error, requestID.Timestamp)
+	return result, isFound
 }

@@ -23,6 +23,8 @@ class Proxy:
     channel: Any
     # The outcomes of the next writes: an error code, or a function that runs after the write, whose response is then lost.
     faults: list[kv_pb2.ErrorCode | Callable[[], object]] = field(default_factory=list)
+    # The timestamp of the injected errors.
+    error_timestamp: int = 0
     writes: list[kv_pb2.WriteRequest] = field(default_factory=list)
     # The fence token of each change of seals, and a function that runs before the first.
     fence_tokens: list[int] = field(default_factory=list)
@@ -62,7 +64,7 @@ class Proxy:
                     self.channel.unary_unary(method)(request)
                     fault()
                 else:
-                    status.details.add().Pack(kv_pb2.Error(code=fault, message="injected"))
+                    status.details.add().Pack(kv_pb2.Error(code=fault, message="injected", timestamp=self.error_timestamp))
                 context.abort_with_status(rpc_status.to_status(status))
         return self.channel.unary_unary(method)(request)
 
@@ -133,6 +135,15 @@ def test_write_is_reported_as_not_applied_only_if_no_attempt_was(
     with pytest.raises(expected) as raised:
         proxied.delete_range(Span.from_prefix(b"failed/"))
     assert [write.cutoff for write in proxy.writes] == [raised.value.cutoff] * len(codes)
+
+
+def test_expired_write_takes_the_required_id_timestamp_only_if_no_attempt_was_applied(proxy: Proxy, proxied: Client) -> None:
+    proxy.faults, proxy.error_timestamp = [kv_pb2.ERROR_CODE_REQUEST_EXPIRED], time.time_ns() + 60 * 10**9
+    proxied.put(b"required-id/1", b"")
+    assert proxy.writes[-1].id.timestamp == proxy.error_timestamp
+    proxy.faults = [kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_REQUEST_EXPIRED]
+    with pytest.raises(tidemark.OutcomeUnknownError):
+        proxied.put(b"required-id/2", b"")
 
 
 def test_cutoff_that_is_late_by_the_callers_clock_is_not_used(proxy: Proxy, proxied: Client, monkeypatch: pytest.MonkeyPatch) -> None:

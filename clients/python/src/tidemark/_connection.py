@@ -125,7 +125,7 @@ class Connection:
         )
 
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
-        """Send the same bytes until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
+        """Send request until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
         encoded = request.SerializeToString()
         if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
@@ -148,6 +148,11 @@ class Connection:
                     self._preferred_index = index
                     return response_type.FromString(response)
                 failure = _decode_failure(endpoint, None)
+            is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
+            if is_expired and failure.timestamp and not retry.may_have_applied and isinstance(request, kv_pb2.WriteRequest):
+                # No attempt was applied, and the shard accepts only IDs with this timestamp.
+                request.id.timestamp, failure.is_final = failure.timestamp, False
+                encoded = request.SerializeToString()
             if not failure.is_final:
                 index = self._preferred_index = (index + 1) % len(self._endpoints)
             retry.wait_after_failure(failure)
