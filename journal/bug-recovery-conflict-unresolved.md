@@ -1,21 +1,42 @@
-# Replicas of two recoveries that did not know each other can wait for the operator
+# Replicas of two recoveries that did not know each other waited for the operator
 
-State: open
+State: partly fixed
 
 **Found by** the model that replaced [the order of epochs](bug-epoch-wrong-clock.md) by lineages. It takes two recoveries of one shard, of which the
 second relies on a disk from before the first.
 
-- If most clocks were ahead in the first recovery, its replicas have the higher epoch and are never rebuilt. On real processes the later history
+- If most clocks were ahead in the first recovery, its replicas had the higher epoch and were never rebuilt. On real processes the later history
   kept serving through all five nodes, but `status` called it unavailable until the two returned nodes were stopped.
-- By reading, a child that the first history split off stays on each node that has no replica of its parent. It keeps its rows, and with a
-  quorum it serves the clients that still have its route.
+- A child that the first history split off stayed on each node that had no replica of its parent, with its rows.
+- The new simulation showed that both histories of the directory assigned the same shard IDs, to different spans.
 
-Nothing is discarded, and `status` warns. [The runbook](../docs/runbook.md#after-a-recovery) has the remedy.
+**Cause.** Terms, generations and the directory's records only increase, so a replica could not be rebuilt into a lower epoch. Only the parent's
+replica had the proof that its history had ended, and no descriptor recorded it.
 
-**Cause.** Terms, generations and the directory's records only increase, so a replica cannot be rebuilt into a lower epoch. A child has no
-quorum of its parent to ask.
+**Fix.** The proof is as before: a quorum of a replica's own voters answers from the other history, after the replica's recovery. It now works
+for either order of the epochs, and the replica sends it to the other history's leader. That leader wins an ordinary election for the first
+term of an epoch above both. Its first entry names the replaced epoch in the lineage, and gives up nothing. From then on lineages order the
+two histories, so the existing rules rebuild the replicas, remove the children and replace the routes. The other shards of the surviving history
+learn of the replacement from the directory and do the same, because only descriptors that overlap are compared.
 
-**Possible fix, not tried.** The history that holds the quorum begins a further epoch above the other one, and names that one in its lineage.
-Two histories with disjoint voters could both do so, which needs a rule and a simulation first.
+Two histories with disjoint quorums cannot both do so, since neither has the proof. If the other history has the higher epoch and no leader, the replica
+is rebuilt at once as before, because the election may need it. After a recovery of the directory, shard IDs continue at the epoch times 1,000,000.
 
-**Test.** The last assertion of `TestEarlierRecoveryWithAHigherEpochReplacesNoReplica` in `internal/store` is an expected failure.
+Rejected: a proof by the surviving leader, from the directory's descriptor of the other history. Its knowledge of its followers can be older than that
+history's recovery.
+
+**What is left.**
+
+- If a move has given each history a quorum of its own, both serve, and `status` warns. No fix exists: exchange the order of the two recoveries, and restore the
+  shared node to its disk of the first. Every node then has the same bytes, except for readings of clocks.
+- If no replica of the first history's parent returns while the other history has a leader, nothing records the replacement. Its children stay, and `status` warns.
+- By reading, both histories of the directory can assign one node ID to two new nodes.
+
+[The runbook](../docs/runbook.md#after-a-recovery) has the remedy.
+
+**Tests.** `TestEarlierRecoveryWithAHigherEpochReplacesNoReplica` and `TestEarlierHistoryWithTwoRecoveriesIsReplaced` in `internal/store`.
+`TestNodesOfAnEarlierRecoveryReturn` in `internal/simulation` returns the first history under load and faults; 25 of its 40 seeds failed without the fix.
+`TestChildOfAnEarlierRecoveryIsRemovedWithoutItsParent` is expected to fail. The exhaustive check does not cover this logic, which is outside the rejoin machine.
+
+**Cost.** One election for each shard of the surviving history, and a reload of the directory's records if that shard is among them. New fields in the descriptor and
+the `Rejoin` command, and a new peer message. Shard IDs have 14 digits after a recovery of the directory. Speed was not measured.

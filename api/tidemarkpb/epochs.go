@@ -12,25 +12,70 @@ func (descriptor *ShardDescriptor) GetEpoch() identity.Epoch {
 	return identity.GetEpoch(descriptor.GetGeneration())
 }
 
+// IsSame reports whether both identify one recovery, whatever each knows of the epochs that it has replaced.
+func (recovery *ShardRecovery) IsSame(other *ShardRecovery) bool {
+	return recovery.Epoch == other.Epoch && bytes.Equal(recovery.ShardStart, other.ShardStart)
+}
+
 // HasRecovery reports whether the descriptor's lineage has recovery.
 func (descriptor *ShardDescriptor) HasRecovery(recovery *ShardRecovery) bool {
-	return slices.ContainsFunc(descriptor.GetLineage(), func(own *ShardRecovery) bool {
-		return own.Epoch == recovery.Epoch && bytes.Equal(own.ShardStart, recovery.ShardStart)
-	})
+	return slices.ContainsFunc(descriptor.GetLineage(), recovery.IsSame)
+}
+
+// findDivergence returns the first recoveries in which the two lineages differ, or nil if one extends the other.
+func (descriptor *ShardDescriptor) findDivergence(other *ShardDescriptor) (left, right *ShardRecovery) {
+	for index := range min(len(descriptor.GetLineage()), len(other.GetLineage())) {
+		if left, right := descriptor.Lineage[index], other.Lineage[index]; !left.IsSame(right) {
+			return left, right
+		}
+	}
+	return nil, nil
 }
 
 // CompareLineage orders the histories of two overlapping descriptors. The result is positive if descriptor's replaces
 // other's, and negative in the opposite case. It is zero for one history, and also if isConflict: each continues another
-// recovery of one shard, and neither recovery knew the other. Their epochs come from clocks, and prove no order.
+// recovery of one shard, and neither has replaced the other. Their epochs come from clocks, and prove no order.
 func (descriptor *ShardDescriptor) CompareLineage(other *ShardDescriptor) (order int, isConflict bool) {
-	left, right := descriptor.GetLineage(), other.GetLineage()
-	for index := range min(len(left), len(right)) {
-		// Of two recovered shards that overlap, the one with the lower start key has given up the split that led to the other.
-		if order := bytes.Compare(right[index].ShardStart, left[index].ShardStart); order != 0 || left[index].Epoch != right[index].Epoch {
-			return order, order == 0
+	left, right := descriptor.findDivergence(other)
+	if left == nil {
+		return len(descriptor.GetLineage()) - len(other.GetLineage()), false
+	}
+	// Of two recovered shards that overlap, the one with the lower start key has given up the split that led to the other.
+	if order = bytes.Compare(right.ShardStart, left.ShardStart); order != 0 {
+		return order, false
+	}
+	if slices.Contains(left.ReplacedEpochs, right.Epoch) {
+		order++
+	}
+	if slices.Contains(right.ReplacedEpochs, left.Epoch) {
+		order--
+	}
+	return order, order == 0
+}
+
+// MakeReplacementOf returns what MergeReplacements needs to resolve a conflict against other, or nil if there is none.
+func (descriptor *ShardDescriptor) MakeReplacementOf(other *ShardDescriptor) *ShardRecovery {
+	if _, isConflict := descriptor.CompareLineage(other); !isConflict {
+		return nil
+	}
+	left, right := descriptor.findDivergence(other)
+	return &ShardRecovery{Epoch: left.Epoch, ShardStart: left.ShardStart, ReplacedEpochs: []uint64{right.Epoch}}
+}
+
+// MergeReplacements returns the lineage with the replaced epochs that replacements have for its recoveries. It changes no argument.
+func (descriptor *ShardDescriptor) MergeReplacements(replacements []*ShardRecovery) (lineage []*ShardRecovery, isChanged bool) {
+	lineage = slices.Clone(descriptor.GetLineage())
+	for _, replacement := range replacements {
+		index := slices.IndexFunc(lineage, replacement.IsSame)
+		for _, epoch := range replacement.ReplacedEpochs {
+			if index >= 0 && !slices.Contains(lineage[index].ReplacedEpochs, epoch) {
+				own := lineage[index]
+				lineage[index] = &ShardRecovery{Epoch: own.Epoch, ShardStart: own.ShardStart, ReplacedEpochs: append(slices.Clip(own.ReplacedEpochs), epoch)}
+				isChanged = true
+			}
 		}
 	}
-	return len(left) - len(right), false
+	return lineage, isChanged
 }
 
 // HasHistoryOf reports whether the descriptor's lineage is that of other, or replaces it. Either may be nil.

@@ -139,6 +139,8 @@ type catalog struct {
 	givenUpShardIDs map[identity.ShardID]bool
 	// hasNewRecovery is set until removeGivenUpShards has run for recoveredShards.
 	hasNewRecovery bool
+	// replacements has the recoveries of data shards that have replaced a conflicting one.
+	replacements []*pb.ShardRecovery
 }
 
 func newCatalog() *catalog {

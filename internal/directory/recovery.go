@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -22,7 +24,8 @@ func (transaction *transaction) beginEpoch(epoch identity.Epoch) {
 		cluster := transaction.editCluster()
 		cluster.Epoch = uint64(epoch)
 		cluster.NextNodeId += skippedNodeIDCount
-		cluster.NextShardId += skippedShardIDCount
+		// The epoch separates the shard IDs of two recoveries that did not know each other.
+		cluster.NextShardId = max(cluster.NextShardId+skippedShardIDCount, uint64(epoch)*skippedShardIDCount)
 	}
 }
 
@@ -126,6 +129,11 @@ func (catalog *catalog) observeEpoch(descriptor *pb.ShardDescriptor) {
 	if id := descriptor.GetShardID(); descriptor.GetEpoch() != 0 && id != identity.DirectoryShardID {
 		catalog.recoveredShards.Update(&pb.Route{Shard: descriptor})
 		catalog.hasNewRecovery = catalog.hasNewRecovery || descriptor.GetEpoch() != catalog.getShard(id).GetEpoch()
+		for _, recovery := range descriptor.Lineage {
+			if len(recovery.ReplacedEpochs) > 0 && !slices.ContainsFunc(catalog.replacements, func(known *pb.ShardRecovery) bool { return proto.Equal(known, recovery) }) {
+				catalog.replacements = append(catalog.replacements, recovery)
+			}
+		}
 	}
 }
 

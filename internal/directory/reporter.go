@@ -65,6 +65,9 @@ func (reporter *reporter) runTick() {
 	for _, descriptor := range reporter.options.Store.ListStoppedDescriptors() {
 		reporter.removeIfGivenUp(descriptor)
 	}
+	if replacements := reporter.catalog.replacements; len(replacements) > 0 {
+		reporter.options.Store.ObserveReplacements(replacements)
+	}
 	replicas := reporter.options.Store.ListReplicas()
 	reporter.meter.measure(replicas)
 	reporter.measuredLeaders = nil

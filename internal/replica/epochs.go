@@ -15,9 +15,6 @@ import (
 // an epoch, and every message names the sender's. Once a replica has applied that entry, it ignores each peer of an
 // earlier epoch. Such a peer asks which entry the recovery kept last. It joins the epoch unless it has committed
 // a later one. Otherwise it is stopped, and a snapshot replaces it.
-//
-// Two recoveries can know nothing of each other. A higher epoch then proves nothing, since it comes from a clock.
-// A replica keeps its history until a quorum of its voters has left it for the other one.
 
 // epochState has the epochs of a replica.
 type epochState struct {
@@ -29,6 +26,8 @@ type epochState struct {
 	conflicts map[identity.ReplicaID]identity.Epoch
 	// givenUpRecoveries are those of the lineage that a quorum of the voters has left.
 	givenUpRecoveries []*pb.ShardRecovery
+	// nextLineage is for the election that RaiseEpoch has started last.
+	nextLineage []*pb.ShardRecovery
 }
 
 // getCommitted returns the latest epoch that is known to be committed, and to continue the replica's history.
@@ -84,6 +83,8 @@ func (replica *Replica) checkEpoch(message *Message) bool {
 		replica.answerHistoryQuery(message)
 	case message.Kind == KindHistoryReply:
 		replica.handleHistoryReply(message)
+	case message.Kind == KindEpochRequest:
+		replica.handleEpochRequest(message)
 	case message.Kind == KindEpoch:
 		if epochs.isForeign(identity.GetEpoch(message.Generation)) {
 			replica.sendMessage(message.From, replica.makeHistoryQuery())
@@ -112,12 +113,18 @@ func (replica *Replica) makeHistoryQuery() *Message {
 }
 
 func (replica *Replica) answerHistoryQuery(query *Message) {
-	if recovery := replica.state.FindRecovery(identity.GetEpoch(query.Generation)); recovery != nil {
-		payload, _ := (&pb.ShardDescriptor{Lineage: replica.state.Descriptor.Lineage}).MarshalVT() // It never fails.
+	epoch, applied, lineage := identity.GetEpoch(query.Generation), replica.epochs.applied, replica.state.Descriptor.Lineage
+	if recovery := replica.state.FindRecovery(epoch); recovery != nil || applied != 0 && applied < epoch {
+		payload, _ := (&pb.ShardDescriptor{Lineage: lineage}).MarshalVT() // It never fails.
 		replica.sendMessage(query.From, &Message{
-			Kind: KindHistoryReply, Generation: query.Generation, Round: uint64(replica.epochs.applied), Timestamp: hlc.Timestamp(recovery.Timestamp),
-			Term: identity.Epoch(recovery.Epoch).GetFirstNumber(), Index: recovery.FirstIndex, LogTerm: recovery.PreviousTerm, Payload: payload,
+			Kind: KindHistoryReply, Generation: query.Generation, Round: uint64(applied), MatchIndex: uint64(replica.leaderID), Payload: payload,
+			Timestamp: hlc.Timestamp(recovery.GetTimestamp()), Term: identity.Epoch(recovery.GetEpoch()).GetFirstNumber(),
+			Index: recovery.GetFirstIndex(), LogTerm: recovery.GetPreviousTerm(),
 		})
+	}
+	// The sender continues another recovery, which may have the quorum although its epoch is lower.
+	if epoch != 0 && epoch < applied && !slices.ContainsFunc(lineage, func(own *pb.ShardRecovery) bool { return own.Epoch == uint64(epoch) }) {
+		replica.sendMessage(query.From, replica.makeHistoryQuery())
 	}
 }
 
@@ -128,14 +135,18 @@ func (replica *Replica) handleHistoryReply(reply *Message) {
 		replica.logger.Warn("ignoring a malformed history reply", "node", reply.From.GetNode(), "error", err)
 		return
 	}
-	switch order, _ := peer.CompareLineage(replica.state.Descriptor); {
-	case !replica.epochs.isForeign(epoch), identity.GetEpoch(reply.Generation) != replica.epochs.applied:
+	isLower := epoch < replica.epochs.applied
+	switch order, isConflict := peer.CompareLineage(replica.state.Descriptor); {
+	case !replica.epochs.isForeign(epoch) && !isLower, isLower && order <= 0 && !isConflict, identity.GetEpoch(reply.Generation) != replica.epochs.applied:
 	case slices.ContainsFunc(replica.recentRejoins, func(logged loggedRejoin) bool {
 		return identity.Epoch(logged.command.Epoch) > replica.epochs.applied && logged.index <= commitIndex
 	}): // The reply is for an epoch that the replica is about to leave.
-	case order <= 0 && reply.hasFlag(flagDataLoss): // A snapshot may have replaced its lost copy of this history.
 	case order <= 0:
-		replica.handleHistoryConflict(reply.From, &peer, epoch)
+		replica.handleHistoryConflict(reply, &peer)
+	case isLower: // The peer's history has replaced an earlier recovery of this one.
+		replica.requestHigherEpoch(reply)
+	case slices.ContainsFunc(replica.state.Descriptor.Lineage, func(own *pb.ShardRecovery) bool { return !peer.HasRecovery(own) }):
+		replica.giveUpRecoveries(reply.From, &peer)
 	case commitTerm != reply.Term && (commitIndex >= reply.Index || commitTerm > reply.LogTerm):
 		replica.host.Listener.OnGivenUp(replica, reply.From, reply.Timestamp)
 	default:
@@ -149,31 +160,6 @@ func (replica *Replica) handleHistoryReply(reply *Message) {
 		}
 		replica.sendMessage(reply.From, &Message{Kind: KindLeaderQuery, Term: replica.raft.GetTerm()})
 	}
-}
-
-// handleHistoryConflict follows a reply of peer, which has applied epoch without the replica's last recovery. The query
-// named that recovery, so the reply is later. A quorum of such replies shows that the replica's history cannot continue.
-func (replica *Replica) handleHistoryConflict(peer identity.ReplicaID, other *pb.ShardDescriptor, epoch identity.Epoch) {
-	epochs := &replica.epochs
-	if epochs.conflicts[peer] == epoch {
-		return
-	}
-	if epochs.conflicts == nil {
-		epochs.conflicts = map[identity.ReplicaID]identity.Epoch{}
-	}
-	epochs.conflicts[peer] = epoch
-	if replica.state.Descriptor.HasQuorum(func(voter identity.ReplicaID) bool { return epochs.conflicts[voter] == epoch }) {
-		epochs.givenUpRecoveries = slices.DeleteFunc(slices.Clone(replica.state.Descriptor.Lineage), other.HasRecovery)
-		replica.host.Listener.OnGivenUp(replica, peer, hlc.MaxTimestamp)
-		return
-	}
-	replica.logger.Warn("a peer continues another recovery of this shard; both replicas are kept", "node", peer.GetNode())
-	replica.broadcastMessage(*replica.makeHistoryQuery())
-}
-
-// GetGivenUpRecoveries returns the recoveries that were given up with the replica, and with them every later split.
-func (replica *Replica) GetGivenUpRecoveries() []*pb.ShardRecovery {
-	return replica.epochs.givenUpRecoveries
 }
 
 // handleCommitConflict follows an append of leader that contradicts a committed entry. Until the recovery that gave

@@ -108,7 +108,7 @@ func (replica *Replica) startLeading() {
 	replica.markChanged()
 	replica.rejoin.stepRejoin(rejoin.LeadershipStarted{})
 	if replica.leadership != nil && replica.raft.GetLastTerm() != replica.leadership.term {
-		replica.leadership.proposer.proposeEntry(nil) // An ordinary election has reached the first term of an epoch.
+		replica.proposeRaisedEpoch()
 	}
 }
 

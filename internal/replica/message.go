@@ -58,7 +58,11 @@ const (
 	KindHistoryQuery
 	// KindHistoryReply repeats Generation. It has that recovery's Timestamp, the Term and Index of its first entry, and
 	// the LogTerm of the entry before. Round is the sender's applied epoch. Payload is a pb.ShardDescriptor with its lineage.
+	// MatchIndex is the ID of the sender's leader, or zero. A sender of a lower epoch has no such recovery.
 	KindHistoryReply
+	// KindEpochRequest asks a leader for an epoch above that of Generation, which is given up. Payload is a
+	// pb.ShardDescriptor whose lineage has the replacements that the leader must record.
+	KindEpochRequest
 	kindLimit
 )
 

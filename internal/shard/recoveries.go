@@ -17,7 +17,8 @@ func (state *State) beginEpoch(rejoin *shardpb.Rejoin, timestamp hlc.Timestamp) 
 	descriptor := state.makeNextDescriptor()
 	descriptor.Generation = max(descriptor.Generation, identity.Epoch(rejoin.Epoch).GetFirstNumber())
 	descriptor.NextReplicaSequence += skippedSequenceCount
-	descriptor.Lineage = append(slices.Clip(descriptor.Lineage), &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start})
+	lineage, _ := descriptor.MergeReplacements(rejoin.Replacements)
+	descriptor.Lineage = append(lineage, &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start})
 	state.Descriptor = descriptor
 	firstIndex := state.AppliedIndex
 	if !rejoin.IsFirstEntry {

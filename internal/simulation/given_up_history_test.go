@@ -73,16 +73,20 @@ func TestNodesReturnAfterARecoveryThatGaveUpWrites(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(60) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
-			runScript(t, seed, func(parameters *parameters) {
-				addSixthMachine(parameters)
-				parameters.givesUpEntries, parameters.callInterval = true, 20*time.Millisecond
-				parameters.faults = []Fault{FaultKill, FaultIsolation, FaultPause, FaultDelayedMessages}
-				parameters.faultInterval, parameters.maxFaultDuration = 300*time.Millisecond, time.Second
-				parameters.actions, parameters.actionInterval = []action{actionSplit, actionTransfer, actionTransfer}, 300*time.Millisecond
-				parameters.readBurstInterval, parameters.loadDuration, parameters.maxSplitCount = 200*time.Millisecond, 3*time.Second, 2
-				parameters.budgets.LogBytes = []int64{8 << 10, 64 << 20}[seed%2]
-			}, returnAfterRecovery)
+			runScript(t, seed, configureReturnAfterRecovery(seed), returnAfterRecovery)
 		})
+	}
+}
+
+func configureReturnAfterRecovery(seed uint64) func(*parameters) {
+	return func(parameters *parameters) {
+		addSixthMachine(parameters)
+		parameters.givesUpEntries, parameters.callInterval = true, 20*time.Millisecond
+		parameters.faults = []Fault{FaultKill, FaultIsolation, FaultPause, FaultDelayedMessages}
+		parameters.faultInterval, parameters.maxFaultDuration = 300*time.Millisecond, time.Second
+		parameters.actions, parameters.actionInterval = []action{actionSplit, actionTransfer, actionTransfer}, 300*time.Millisecond
+		parameters.readBurstInterval, parameters.loadDuration, parameters.maxSplitCount = 200*time.Millisecond, 3*time.Second, 2
+		parameters.budgets.LogBytes = []int64{8 << 10, 64 << 20}[seed%2]
 	}
 }
 
@@ -127,9 +131,12 @@ func returnAfterRecovery(scenario *scenario) {
 	absentCount := 1 + random.IntN(2)
 	absent := slices.Concat(founders[:absentCount], scenario.machines[founderCount:])
 	scenario.giveUp(scenario.runGivenUpOperations, absent, founders[absentCount:])
+	scenario.returnUnderLoad(absent)
+}
 
+func (scenario *scenario) returnUnderLoad(absent []*machine) {
 	for _, stopped := range absent {
-		stopped.scheduleStart(drawDuration(random, time.Millisecond, 2*time.Second))
+		stopped.scheduleStart(drawDuration(scenario.random, time.Millisecond, 2*time.Second))
 	}
 	scenario.faultsEnd = scenario.getTime() + scenario.loadDuration
 	scenario.startLoad()

@@ -95,6 +95,16 @@ func (store *Store) ListStoppedDescriptors() (descriptors []*pb.ShardDescriptor)
 	return descriptors
 }
 
+// ObserveReplacements makes the leaders on this node record the epochs that a recovery in their lineage has replaced.
+// Each shard of a history must do so, because routes and catalogs compare only descriptors that overlap.
+func (store *Store) ObserveReplacements(replacements []*pb.ShardRecovery) {
+	for local := range store.listReplicas() {
+		if local.replica.IsLeader() {
+			local.replica.RaiseEpoch(replacements, 0)
+		}
+	}
+}
+
 // getDescriptor returns the last descriptor of a replica that runs or waits for a snapshot, or else nil.
 func (local *localShard) getDescriptor() *pb.ShardDescriptor {
 	if local.replica == nil {

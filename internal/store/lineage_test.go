@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/replica"
@@ -64,10 +65,12 @@ func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
 	timestamp := cluster.put("later", "value")
 	cluster.splitShard("m", childID)
 	cluster.world.RunFor(time.Second)
+	cluster.connectGroups(cluster.nodes[:4], cluster.nodes[2:])
 	cluster.startNode(cluster.nodes[0])
 	cluster.startNode(cluster.nodes[1])
 	cluster.world.RunFor(5 * time.Second)
 	returned := cluster.nodes[0].getDescriptor(testShardID)
+	require.Greater(t, returned.GetEpoch(), cluster.nodes[2].getDescriptor(testShardID).GetEpoch())
 	moved := proto.CloneOf(returned)
 	moved.Replicas = moved.Replicas[:2]
 	for _, node := range cluster.nodes[2:] {
@@ -83,8 +86,40 @@ func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
 		require.NotNil(t, node.getDescriptor(childID))
 		cluster.requireValueOnReplica(node, "later", timestamp, "value")
 	}
-	assert.Equal(knownbug.ExpectFailure(t, "recovery-conflict-unresolved"),
-		cluster.nodes[2].getDescriptor(testShardID).GetEpoch(), returned.GetEpoch(), "epoch of a returned replica")
+	require.Zero(t, cluster.nodes[0].store.GetStats().GivenUpReplicas, "two of five voters have answered from the other history")
+
+	cluster.connectGroups(cluster.nodes)
+	cluster.world.RunFor(5 * time.Second)
+	timestamp = cluster.put("fresh", "value") // The earlier timestamp is below the GC threshold.
+	for index, node := range cluster.nodes {
+		cluster.requireValueOnReplica(node, "later", timestamp, "value")
+		order, _ := node.getDescriptor(testShardID).CompareLineage(returned)
+		require.Positive(t, order, "node %d", node.id)
+		require.Greater(t, node.getDescriptor(testShardID).GetEpoch(), returned.GetEpoch())
+		require.Equal(t, index < 2, node.store.GetStats().GivenUpReplicas > 0, "whether node %d has given up entries", node.id)
+	}
+}
+
+// The returning replicas end in different epochs, and the one with the lower epoch is replaced first.
+func TestEarlierHistoryWithTwoRecoveriesIsReplaced(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	var lagging map[*testNode]*memfs.FS
+	cluster.recoverTwice(time.Hour, 0, func() {
+		cluster.world.RunFor(time.Second)
+		lagging = cluster.copyDisks()
+		cluster.restoreDisks(lagging, cluster.nodes[:3]...)
+		for _, node := range cluster.nodes[:3] {
+			node.process.SetClockOffset(24 * time.Hour)
+		}
+		cluster.recoverOn(testShardID, cluster.nodes[:3])
+	})
+	timestamp := cluster.putRows("later", 3)
+	cluster.restoreDisks(lagging, cluster.nodes[0])
+	cluster.world.RunFor(5 * time.Second)
+	cluster.requireValueOnReplica(cluster.nodes[0], "later0", timestamp, "value")
+	cluster.startNode(cluster.nodes[1])
+	cluster.world.RunFor(5 * time.Second)
+	cluster.requireRowsOnEveryNode("later", 3, timestamp, "value")
 }
 
 // Node 3 loses its copy of the later history, and reaches only the two nodes of the earlier one, which offer theirs.
@@ -197,4 +232,32 @@ func TestRecoveriesWithClocksBeforeTheOriginHaveDifferentEpochs(t *testing.T) {
 	var firstEpoch identity.Epoch
 	cluster.recoverTwice(offset, offset, func() { firstEpoch = cluster.nodes[0].getDescriptor(testShardID).GetEpoch() })
 	require.NotEqual(t, firstEpoch, cluster.nodes[2].getDescriptor(testShardID).GetEpoch())
+}
+
+// Node 6 returns with a child of the earlier history, whose other nodes stay down.
+func TestChildOfAnEarlierRecoveryIsRemovedWithoutItsParent(t *testing.T) {
+	const childID = testShardID + 1
+	cluster := startTestCluster(t, 6)
+	spare := cluster.nodes[5]
+	cluster.nodes = cluster.nodes[:5]
+	cluster.recoverTwice(0, 0, func() {
+		cluster.putRows("given-up", 3)
+		cluster.splitShard("m", childID)
+		cluster.put("tenant", "given up")
+		leader := cluster.findLeader(childID)
+		cluster.runOperation(leader, func(done func(*pb.Error)) {
+			leader.store.AddReplica(childID, leader.getDescriptor(childID).Generation, spare.id, identity.MakeReplicaID(5, 5), done)
+		})
+		cluster.waitUntil("the child's snapshot", 5*time.Second, func() bool { return spare.getDescriptor(childID) != nil })
+	})
+	parent := cluster.nodes[2].getDescriptor(testShardID)
+	spare.process.Post(func() { spare.store.ObserveDescriptor(parent) })
+	cluster.world.RunFor(5 * time.Second)
+	assert.Nil(knownbug.ExpectFailure(t, "recovery-conflict-unresolved"), spare.getDescriptor(childID))
+
+	cluster.startNode(cluster.nodes[0])
+	cluster.world.RunFor(5 * time.Second)
+	parent = cluster.nodes[2].getDescriptor(testShardID)
+	spare.process.Post(func() { spare.store.ObserveDescriptor(parent) })
+	cluster.waitUntil("the child's removal", 5*time.Second, func() bool { return spare.getDescriptor(childID) == nil })
 }
