@@ -44,6 +44,8 @@ type reporter struct {
 	isAddressUnchecked bool
 	// snapshotWriteTimes holds when each write in progress was first seen.
 	snapshotWriteTimes map[store.SnapshotWrite]time.Duration
+	// restoreCount is added to the boot ID, so that the service takes a process that was restored from a snapshot for a new one.
+	restoreCount uint64
 	// waiters are called after the next complete exchange.
 	waiters []func(*pb.Error)
 }
@@ -124,6 +126,12 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 	reporter.waiters = nil
 	request := &directorypb.ServiceRequest{Report: reporter.makeReport(replicas)}
 	reporter.callService(request, callTimeout/2, func(response *directorypb.ServiceResponse) {
+		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
+			// The service has a later report of this process, which has sent none: its machine was restored with its memory.
+			reporter.erasure.report, reporter.isRequested = nil, true
+			reporter.restoreCount++
+			response = &directorypb.ServiceResponse{Error: newUnavailableError("%s", response.Error.Message)}
+		}
 		reporter.hasFailed = response.Error != nil
 		if reporter.hasFailed {
 			reporter.stats.FailedReportCount++
@@ -156,6 +164,7 @@ func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.
 		Watermarks: directorypb.NewWatermarks(current), Retention: options.Retention,
 	}
 	report.UnregisteredNodeIds = reporter.listUnregisteredNodes()
+	report.Summary.BootId += reporter.restoreCount
 	report.Summary.HasStalledCopy = reporter.hasStalledCopy()
 	report.RecordEpoch, report.RecordSequence = reporter.getRecordPosition()
 	for _, peer := range listPeers(replicas, options.NodeID) {

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
@@ -35,6 +36,7 @@ type nodeState struct {
 
 // isOutdated reports whether the process that made report has made a later one, which the service has seen. The
 // watermarks of such a report are no sign of a restored disk. Those of another process may be.
+// Only a process that was restored with its memory still waits for the answer to such a report.
 func (state *nodeState) isOutdated(report *directorypb.Report) bool {
 	return state.erasure != nil && report.Summary.BootId == state.summary.BootId && cmp.Or(
 		cmp.Compare(report.Erasure.GetServiceId(), state.erasure.ServiceId), cmp.Compare(report.Erasure.GetEpoch(), state.erasure.Epoch)) < 0
@@ -83,7 +85,7 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
 	if state.isOutdated(report) {
-		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has sent a later report", id)})
+		respond(&directorypb.ServiceResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_ABORTED, "node %d has sent a later report", id)})
 		return
 	}
 	service.restorePeerRegistrations(report)
