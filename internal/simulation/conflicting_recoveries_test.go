@@ -66,7 +66,8 @@ func (scenario *scenario) recoverTwice(firstClockOffset time.Duration) {
 	writeCount, acknowledgedCount := len(history.writes), len(history.acknowledged)
 	keyIndex := 1 + random.IntN(scenario.keyCount-1)
 	scenario.splitAt(keyIndex)
-	scenario.moveReplica(spare.node.Routes.Find(makeKey(keyIndex)).Shard.Id, founders[0].id, spare.id)
+	childID := spare.node.Routes.Find(makeKey(keyIndex)).Shard.Id
+	scenario.moveReplica(childID, founders[0].id, spare.id)
 	scenario.runFor(3 * time.Second)
 	if firstClockOffset == 0 { // The checker has one clock.
 		scenario.putKey(keyIndex, 1)
@@ -94,6 +95,7 @@ func (scenario *scenario) recoverTwice(firstClockOffset time.Duration) {
 	latest := founders[3].node.Routes
 	for _, member := range scenario.machines {
 		for _, info := range member.node.Store.ListReplicas() {
+			require.NotEqual(scenario.t, childID, info.Descriptor.Id, "the ID of the earlier history's child, on node %d", member.id)
 			if info.Descriptor.GetShardID() >= firstShard {
 				require.Equal(scenario.t, latest.Find(info.Descriptor.Start).Shard.Id, info.Descriptor.Id, "replica on node %d", member.id)
 			}

@@ -12,6 +12,8 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/lsm"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // makeDescriptorWithout returns a descriptor that proves the removal of node's replica, in the history of original.
@@ -50,6 +52,25 @@ func TestRecordedRemovalCountsOnlyInItsHistory(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGivenUpRemovalKeepsACorruptReplica(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	original := cluster.nodes[0].getDescriptor(testShardID)
+	absent, recovered := cluster.recoverWithout(func() { cluster.putRows("given-up", 3) })
+	timestamp, node := cluster.put("later", "value"), recovered[0]
+	cluster.connectGroups(recovered[1:])
+	node.process.Post(func() { node.store.handleStorageError(node.store.shardsByID[testShardID].replica, lsm.ErrCorruption) })
+	cluster.world.RunFor(time.Second)
+	node.process.Post(func() {
+		node.store.ObserveDescriptor(makeDescriptorWithout(original, node))
+		node.store.deliverMessage(&replica.Message{Kind: replica.KindRemoved, Shard: testShardID,
+			From: original.FindReplica(absent.id).GetReplicaID(), To: original.FindReplica(node.id).GetReplicaID()})
+	})
+	cluster.world.RunFor(time.Second)
+	require.Zero(t, node.store.GetStats().RemovedReplicas)
+	cluster.connectGroups(recovered)
+	cluster.requireValueOnReplica(node, "later", timestamp, "value")
 }
 
 // A move gives the child a quorum among the nodes that the recovery excludes. They run, but reach no recovered node.
