@@ -75,6 +75,9 @@ type Client struct {
 	// overloadEndTime is overloadLifetime after the last refusal by a congested connection.
 	overloadEndTime atomic.Int64
 
+	// highestTimestamp is the highest commit or read timestamp of any response.
+	highestTimestamp atomic.Uint64
+
 	sequenceMutex sync.Mutex
 	sequencer     routing.Sequencer
 

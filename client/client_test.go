@@ -376,3 +376,22 @@ func TestExpiredWriteTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied(t *tes
 		})
 	}
 }
+
+func TestWriteCarriesTheHighestReceivedTimestamp(t *testing.T) {
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Get != nil {
+			return &pb.Response{Get: &pb.GetResponse{ReadTimestamp: testTimestamp + 1}}
+		}
+		return &pb.Response{Write: &pb.WriteResponse{CommitTimestamp: testTimestamp}}
+	})
+	client := cluster.dial(t, Options{})
+	for index, expected := range []uint64{0, testTimestamp, testTimestamp + 1, testTimestamp + 1} {
+		if index == 2 {
+			_, err := client.Get(t.Context(), []byte("key"), ReadOptions{})
+			require.NoError(t, err)
+		}
+		_, err := client.Put(t.Context(), []byte("key"), nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, cluster.waitForWrites(t, index+1)[index].AfterTimestamp)
+	}
+}

@@ -75,6 +75,7 @@ func appendAttempt(buffer []byte, clientID uint64, attempt *attempt) []byte {
 		envelope.Write = &pb.WriteRequest{
 			Id:                       &pb.RequestId{ClientId: clientID, Sequence: id.sequence, Timestamp: uint64(id.timestamp)},
 			LowestUnansweredSequence: id.lowestUnanswered,
+			AfterTimestamp:           id.afterTimestamp,
 			Cutoff:                   uint64(attempt.cutoff),
 		}
 	}

@@ -9,13 +9,20 @@ State: partly fixed
   reaches them. One shard can be ahead because of skew, a restart's floor, or a read ahead of the clock.
 - **Fix.** Before a latest scan returns its first page, each shard that it has yet to read commits an entry at or above its timestamp. No
   write that is sent after that answer is in the scan, whatever the clocks. A multi-get or a single page has read all of its shards anyway.
-- **Test.** `TestLatestScanHasNoPutThatWasSentAfterItsFirstPage`. The reproduction on five processes, which failed in its first round, passes.
+- **Second fix.** The Go and Python clients send the highest timestamp that they have received as `after_timestamp`, and the node's clock observes
+  it like a peer's. One client's sequential writes are then in order at every timestamp, without waiting. A value over `--max-clock-offset`
+  ahead is ignored, so there is no [ratchet](future-timestamps.md) and no refusal. Verifying it by a poll instead would delay most writes
+  by a poll's interval for as long as any shard is far ahead.
+- **Tests.** `TestWriteCommitsAboveItsAfterTimestamp`, `TestWriteCarriesTheHighestReceivedTimestamp` with its Python counterpart, and
+  `TestLatestScanHasNoPutThatWasSentAfterItsFirstPage`. The reproduction on five processes, which failed in its first round, passes.
 - **Cost.** The first page of a latest scan over several shards takes another round trip, and an empty entry on each remaining shard that is
   below its timestamp. It fails if one of them cannot commit. A shard that is ahead of the clocks moves the others of the scan ahead too.
+  Each write request has 9 more bytes, which are not logged.
 
 ## What is left
 
-Both puts are sent while the first call of the read runs. `TestLatestScanThatHasALaterPutHasTheEarlierOne` shows it.
+Both puts are sent while the first call of the read runs, and by different clients, or while a shard is over `--max-clock-offset` ahead of a node.
+`TestLatestScanThatHasALaterPutHasTheEarlierOne` shows it.
 
 **No protocol has all three of these properties:**
 

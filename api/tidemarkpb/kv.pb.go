@@ -44,7 +44,7 @@ const (
 	ErrorCode_ERROR_CODE_REQUEST_EXPIRED ErrorCode = 9
 	// No attempt with this ID will apply. Retry with a new ID and the same cutoff.
 	ErrorCode_ERROR_CODE_ABORTED ErrorCode = 10
-	// An undecided write overlaps the precondition's key. Retry with the same ID.
+	// A prepared write overlaps a key of the write. Retry with the same ID.
 	ErrorCode_ERROR_CODE_CONFLICT          ErrorCode = 11
 	ErrorCode_ERROR_CODE_DISK_FULL         ErrorCode = 12
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 13
@@ -631,6 +631,9 @@ type WriteRequest struct {
 	// If not zero, the position in mutations, from 1, of the key whose shard decides a write without a
 	// precondition or range deletes. Reads on that shard do not wait for the write. A retry must repeat it.
 	HomePosition uint32 `protobuf:"varint,8,opt,name=home_position,json=homePosition,proto3" json:"home_position,omitempty"`
+	// The highest commit or read timestamp that the caller has received. The write commits above it on any shard, unless
+	// it is over the maximum clock offset ahead of a node that serves the write, which then ignores it. A retry may change it.
+	AfterTimestamp uint64 `protobuf:"fixed64,9,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
 	// Only nodes set it, to serve Purges.CreateSeal and Purges.RemoveSeal. The write then has no other operation.
 	SealChange    *SealChange `protobuf:"bytes,16,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -719,6 +722,13 @@ func (x *WriteRequest) GetPurge() *PurgeOptions {
 func (x *WriteRequest) GetHomePosition() uint32 {
 	if x != nil {
 		return x.HomePosition
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetAfterTimestamp() uint64 {
+	if x != nil {
+		return x.AfterTimestamp
 	}
 	return 0
 }
@@ -2124,6 +2134,7 @@ type Error struct {
 	// What the node knows about the shards involved.
 	Routes []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
 	// BELOW_GC_THRESHOLD: the threshold. PRECONDITION_FAILED: the key's timestamp, or zero if absent.
+	// REQUEST_EXPIRED of a write: if not zero, the timestamp that a new ID needs.
 	Timestamp     uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2681,7 +2692,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
 	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x124\n" +
 	"\x16includes_point_deletes\x18\x03 \x01(\bR\x14includesPointDeletes\x12)\n" +
-	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\"\xc8\x03\n" +
+	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\"\xf1\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -2690,7 +2701,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x06cutoff\x18\x05 \x01(\x06R\x06cutoff\x12=\n" +
 	"\fprecondition\x18\x06 \x01(\v2\x19.tidemark.v1.PreconditionR\fprecondition\x12/\n" +
 	"\x05purge\x18\a \x01(\v2\x19.tidemark.v1.PurgeOptionsR\x05purge\x12#\n" +
-	"\rhome_position\x18\b \x01(\rR\fhomePosition\x128\n" +
+	"\rhome_position\x18\b \x01(\rR\fhomePosition\x12'\n" +
+	"\x0fafter_timestamp\x18\t \x01(\x06R\x0eafterTimestamp\x128\n" +
 	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
 	"sealChange\"~\n" +
 	"\n" +

@@ -441,6 +441,12 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.AfterTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AfterTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.HomePosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HomePosition))
 		i--
@@ -2485,6 +2491,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.HomePosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HomePosition))
 	}
+	if m.AfterTimestamp != 0 {
+		n += 9
+	}
 	if m.SealChange != nil {
 		l = m.SealChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4201,6 +4210,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTimestamp", wireType)
+			}
+			m.AfterTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SealChange", wireType)
@@ -9397,6 +9416,16 @@ func (m *WriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterTimestamp", wireType)
+			}
+			m.AfterTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AfterTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 16:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SealChange", wireType)

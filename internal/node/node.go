@@ -76,6 +76,8 @@ type Node struct {
 	Endpoint    *rpc.Endpoint
 	// Routes has the data shards, and DirectoryRoutes the directory shard.
 	Routes, DirectoryRoutes *routing.Cache
+
+	clock *hlc.Clock
 }
 
 // Start recovers the node from its data directory. It blocks, and is called before the loop runs.
@@ -84,7 +86,7 @@ func Start(config Config) (*Node, error) {
 		return nil, fmt.Errorf("history %s must be positive and shorter than the erasure deadline %s", config.History, config.ErasureDeadline)
 	}
 	nodeID := config.Identity.NodeID
-	node := &Node{Loop: config.Loop, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
+	node := &Node{Loop: config.Loop, clock: config.Clock, Routes: routing.NewCache(), DirectoryRoutes: routing.NewCache()}
 	node.Liveness = liveness.New(liveness.Options{
 		NodeID: nodeID, Loop: config.Loop, Transport: config.Transport, Clock: config.Clock, Logger: config.Logger,
 		GetSyncDelay: func() time.Duration { return node.Store.GetSyncDelay() },
@@ -153,6 +155,11 @@ func (node *Node) makeStoreOptions(config Config) store.Options {
 
 // Serve answers a validated request. Only the loop may call it; respond runs on any goroutine.
 func (node *Node) Serve(request *pb.Request, respond store.Responder) {
+	if after := request.Write.GetAfterTimestamp(); after != 0 {
+		// Peer frames carry the clock to the write's leader. The field is not logged.
+		node.clock.Observe(hlc.Timestamp(after))
+		request.Write.AfterTimestamp = 0
+	}
 	if len(request.Write.GetRangeDeletes()) > 0 {
 		node.Purges.ServePurge(request, respond, node.serveRequest)
 	} else {

@@ -49,6 +49,35 @@ func TestLatestScanThatHasALaterPutHasTheEarlierOne(t *testing.T) {
 	})
 }
 
+// The nodes of the later write hear nothing from the first leader, nor from those that do, before they stamp it.
+func TestWriteCommitsAboveItsAfterTimestamp(t *testing.T) {
+	for name, machineIndex := range map[string]int{"on the leader": 2, "forwarded": 4} {
+		t.Run(name, func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, _ *machine) {
+				t, firstLeader, target := scenario.t, scenario.machines[1], scenario.machines[machineIndex]
+				isDelayed := func(node identity.NodeID) bool { return node == target.id || node == scenario.machines[2].id }
+				scenario.servePut(target, 9)
+				scenario.world.AddInterceptor(func(from, to identity.NodeID, _ transport.Channel, _ []byte) (time.Duration, bool) {
+					if isDelayed(to) && !isDelayed(from) {
+						return 50 * time.Millisecond, false
+					}
+					return 0, false
+				})
+				ahead := hlc.FromTime(scenario.world.GetWallTime().Add(maxClockOffset * 9 / 10))
+				require.Nil(t, scenario.serveOnGateway(firstLeader, &pb.Request{Get: &pb.GetRequest{Key: makeKey(1), ReadTimestamp: uint64(ahead)}}).Error)
+				earlierCommit := scenario.servePut(firstLeader, 1)
+				put := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(9)}}, AfterTimestamp: earlierCommit}
+				require.Greater(t, scenario.serveWrite(target, put).Write.GetCommitTimestamp(), earlierCommit)
+
+				put.AfterTimestamp = uint64(hlc.MaxTimestamp)
+				response := scenario.serveWrite(target, put)
+				require.Nil(t, response.Error)
+				require.Less(t, response.Write.CommitTimestamp, uint64(ahead.Add(maxClockOffset)))
+			})
+		})
+	}
+}
+
 // The first shard is further ahead than the second one's leader follows. The first page reads only one of them.
 func TestLatestScanHasNoPutThatWasSentAfterItsFirstPage(t *testing.T) {
 	for name, isReverse := range map[string]bool{"forward": false, "reverse": true} {

@@ -146,6 +146,16 @@ def test_expired_write_takes_the_required_id_timestamp_only_if_no_attempt_was_ap
         proxied.put(b"required-id/2", b"")
 
 
+def test_write_carries_the_highest_received_timestamp(client: Client, proxy: Proxy, proxied: Client) -> None:
+    first = proxied.put(b"after/1", b"")
+    proxied.put(b"after/2", b"")
+    assert proxy.writes[-1].after_timestamp == first.commit_timestamp
+    other = client.put(b"after/3", b"")
+    proxied.get(b"after/3")
+    proxied.put(b"after/4", b"")
+    assert proxy.writes[-1].after_timestamp >= other.commit_timestamp
+
+
 def test_cutoff_that_is_late_by_the_callers_clock_is_not_used(proxy: Proxy, proxied: Client, monkeypatch: pytest.MonkeyPatch) -> None:
     read_clock = time.monotonic
     monkeypatch.setattr(time, "monotonic", lambda: read_clock() + proxy.clock_offset)

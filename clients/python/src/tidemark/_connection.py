@@ -3,6 +3,7 @@
 import os
 import queue
 import random
+import threading
 import time
 import weakref
 from collections.abc import Generator, Sequence
@@ -56,6 +57,8 @@ class Connection:
 
     def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
         self._process_id = os.getpid()
+        # The highest commit or read timestamp of any response.
+        self._highest_timestamp, self._timestamp_lock = 0, threading.Lock()
         if any(connection._process_id != self._process_id for connection in list(_open_connections)):
             raise ClosedError(
                 "gRPC does not work in a process that was forked while a Client was open; "
@@ -126,6 +129,8 @@ class Connection:
 
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
         """Send request until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
+        if isinstance(request, kv_pb2.WriteRequest):
+            request.after_timestamp = self._highest_timestamp
         encoded = request.SerializeToString()
         if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
@@ -146,7 +151,9 @@ class Connection:
             else:
                 if response is not None:
                     self._preferred_index = index
-                    return response_type.FromString(response)
+                    result = response_type.FromString(response)
+                    self._observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
+                    return result
                 failure = _decode_failure(endpoint, None)
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
             if is_expired and failure.timestamp and not retry.may_have_applied and isinstance(request, kv_pb2.WriteRequest):
@@ -161,6 +168,10 @@ class Connection:
                 raise failure
             if index == first_index:
                 timeout *= 2
+
+    def _observe_timestamp(self, timestamp: int) -> None:
+        with self._timestamp_lock:
+            self._highest_timestamp = max(self._highest_timestamp, timestamp)
 
     def _describe_unsent_attempt(self, endpoint: Endpoint, error: ValueError) -> AttemptError:
         """error says that the channel is closed, or does not exist yet."""

@@ -101,27 +101,33 @@ class Mutation(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., delete: bool = ...) -> None: ...
 
 class Precondition(_message.Message):
-    __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged")
+    __slots__ = ("key", "if_timestamp", "if_absent", "if_not_purged", "source_timestamp")
     KEY_FIELD_NUMBER: _ClassVar[int]
     IF_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     IF_ABSENT_FIELD_NUMBER: _ClassVar[int]
     IF_NOT_PURGED_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     if_timestamp: int
     if_absent: bool
     if_not_purged: PurgeMatch
-    def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ..., if_absent: bool = ..., if_not_purged: _Optional[_Union[PurgeMatch, _Mapping]] = ...) -> None: ...
+    source_timestamp: int
+    def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ..., if_absent: bool = ..., if_not_purged: _Optional[_Union[PurgeMatch, _Mapping]] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class PurgeMatch(_message.Message):
-    __slots__ = ("version_timestamp", "committed_after")
+    __slots__ = ("version_timestamp", "committed_after", "includes_point_deletes", "requires_history")
     VERSION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_AFTER_FIELD_NUMBER: _ClassVar[int]
+    INCLUDES_POINT_DELETES_FIELD_NUMBER: _ClassVar[int]
+    REQUIRES_HISTORY_FIELD_NUMBER: _ClassVar[int]
     version_timestamp: int
     committed_after: int
-    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ...) -> None: ...
+    includes_point_deletes: bool
+    requires_history: bool
+    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ...) -> None: ...
 
 class WriteRequest(_message.Message):
-    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "seal_change")
+    __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "after_timestamp", "seal_change")
     ID_FIELD_NUMBER: _ClassVar[int]
     LOWEST_UNANSWERED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     MUTATIONS_FIELD_NUMBER: _ClassVar[int]
@@ -130,6 +136,7 @@ class WriteRequest(_message.Message):
     PRECONDITION_FIELD_NUMBER: _ClassVar[int]
     PURGE_FIELD_NUMBER: _ClassVar[int]
     HOME_POSITION_FIELD_NUMBER: _ClassVar[int]
+    AFTER_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     SEAL_CHANGE_FIELD_NUMBER: _ClassVar[int]
     id: RequestId
     lowest_unanswered_sequence: int
@@ -139,8 +146,9 @@ class WriteRequest(_message.Message):
     precondition: Precondition
     purge: PurgeOptions
     home_position: int
+    after_timestamp: int
     seal_change: SealChange
-    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
+    def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
 
 class SealChange(_message.Message):
     __slots__ = ("span", "is_removal", "fence", "owner")
@@ -413,12 +421,14 @@ class ShardDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ...) -> None: ...
 
 class ShardRecovery(_message.Message):
-    __slots__ = ("epoch", "shard_start")
+    __slots__ = ("epoch", "shard_start", "replaced_epochs")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SHARD_START_FIELD_NUMBER: _ClassVar[int]
+    REPLACED_EPOCHS_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     shard_start: bytes
-    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ...) -> None: ...
+    replaced_epochs: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ..., replaced_epochs: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("shard", "leader_node_id", "term")

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from tidemark.proto import kv_pb2 as tidemark_dot_proto_dot_kv__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btidemark/proto/purges.proto\x12\x0btidemark.v1\x1a\x17tidemark/proto/kv.proto\"\x87\x02\n\x05Purge\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x11\n\tprincipal\x18\x03 \x01(\t\x12 \n\x05spans\x18\x04 \x03(\x0b\x32\x11.tidemark.v1.Span\x12\x0e\n\x06\x63utoff\x18\x05 \x01(\x06\x12\x18\n\x10\x63ommit_timestamp\x18\x06 \x01(\x06\x12&\n\x05state\x18\x07 \x01(\x0e\x32\x17.tidemark.v1.PurgeState\x12\x18\n\x10\x65rasure_deadline\x18\x08 \x01(\x06\x12\x18\n\x10\x65rased_timestamp\x18\t \x01(\x06\x12)\n\x06\x64\x65lays\x18\n \x03(\x0b\x32\x19.tidemark.v1.ErasureDelay\"u\n\x0c\x45rasureDelay\x12/\n\x06reason\x18\x01 \x01(\x0e\x32\x1f.tidemark.v1.ErasureDelayReason\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x10\n\x08node_ids\x18\x03 \x03(\r\x12\x11\n\thold_name\x18\x04 \x01(\t\"+\n\x0fGetPurgeRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\"\x8b\x01\n\x11ListPurgesRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x17\n\x0f\x63ommitted_after\x18\x02 \x01(\x06\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\x12\x19\n\x11wait_for_receipts\x18\x05 \x01(\x08\"j\n\x12ListPurgesResponse\x12\"\n\x06purges\x18\x01 \x03(\x0b\x32\x12.tidemark.v1.Purge\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\x12\x17\n\x0f\x65xpired_through\x18\x03 \x01(\x06\"\xca\x01\n\x11\x43heckPurgeRequest\x12 \n\x05spans\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\x12\x0e\n\x06\x63utoff\x18\x02 \x01(\x06\x12(\n\x05purge\x18\x03 \x01(\x0b\x32\x19.tidemark.v1.PurgeOptions\x12(\n\tmutations\x18\x14 \x03(\x0b\x32\x15.tidemark.v1.Mutation\x12/\n\x0cprecondition\x18\x15 \x01(\x0b\x32\x19.tidemark.v1.Precondition\"V\n\x12\x43heckPurgeResponse\x12\x0e\n\x06\x63utoff\x18\x01 \x01(\x06\x12\x18\n\x10\x65\x61rlier_purge_id\x18\x02 \x01(\t\x12\x16\n\x0eis_interrupted\x18\x03 \x01(\x08\"\x8d\x01\n\x04Hold\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1f\n\x04span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x1c\n\x14\x65xpiration_timestamp\x18\x04 \x01(\x06\x12\x11\n\tprincipal\x18\x05 \x01(\t\x12\x12\n\nis_pending\x18\x06 \x01(\x08\"\x92\x01\n\x11\x43reateHoldRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1f\n\x04span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x18\n\x10\x64uration_seconds\x18\x04 \x01(\r\x12!\n\x05\x66\x65nce\x18\x05 \x01(\x0b\x32\x12.tidemark.v1.Fence\"\x12\n\x10ListHoldsRequest\"5\n\x11ListHoldsResponse\x12 \n\x05holds\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Hold\"E\n\x12ReleaseHoldRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12!\n\x05\x66\x65nce\x18\x02 \x01(\x0b\x32\x12.tidemark.v1.Fence\"{\n\x13ScanVersionsRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x17\n\x0fstart_timestamp\x18\x02 \x01(\x06\x12\x16\n\x0eread_timestamp\x18\x03 \x01(\x06\x12\x12\n\nolder_than\x18\x04 \x01(\x06\"r\n\x07Version\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x19\n\x11\x64\x65leted_timestamp\x18\x04 \x01(\x06\x12\x1d\n\x15overwritten_timestamp\x18\x05 \x01(\x06\"v\n\x14ScanVersionsResponse\x12&\n\x08versions\x18\x01 \x03(\x0b\x32\x14.tidemark.v1.Version\x12\x36\n\x0cnext_request\x18\x02 \x01(\x0b\x32 .tidemark.v1.ScanVersionsRequest\"8\n\x0fGetFenceRequest\x12%\n\nseal_spans\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\"\x84\x01\n\x0bSealRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\"\n\x02id\x18\x02 \x01(\x0b\x32\x16.tidemark.v1.RequestId\x12!\n\x05\x66\x65nce\x18\x03 \x01(\x0b\x32\x12.tidemark.v1.Fence\x12\r\n\x05owner\x18\x04 \x01(\t\"!\n\x0cSealResponse\x12\x11\n\ttimestamp\x18\x01 \x01(\x06\"3\n\x10ListSealsRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\"`\n\x11ListSealsResponse\x12 \n\x05seals\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\x12)\n\x0eremaining_span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\"X\n\x06GCHold\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\ttimestamp\x18\x02 \x01(\x06\x12\x1c\n\x14\x65xpiration_timestamp\x18\x03 \x01(\x06\x12\x11\n\tprincipal\x18\x04 \x01(\t\"\xbd\x01\n\rPurgeSettings\x12\x11\n\tmax_bytes\x18\x01 \x01(\x04\x12\x17\n\x0fmax_shard_count\x18\x02 \x01(\r\x12!\n\x19receipt_retention_seconds\x18\x03 \x01(\x04\x12\"\n\x05holds\x18\x04 \x03(\x0b\x32\x13.tidemark.v1.GCHold\x12\x17\n\x0fhistory_seconds\x18\x05 \x01(\x01\x12 \n\x18\x65rasure_deadline_seconds\x18\x06 \x01(\x01\"\x19\n\x17GetPurgeSettingsRequest\"\xcd\x01\n\x1a\x43hangePurgeSettingsRequest\x12\x11\n\tmax_bytes\x18\x01 \x01(\x04\x12\x17\n\x0fmax_shard_count\x18\x02 \x01(\r\x12!\n\x19receipt_retention_seconds\x18\x03 \x01(\x04\x12\x0f\n\x07hold_id\x18\x04 \x01(\t\x12\x16\n\x0ehold_timestamp\x18\x05 \x01(\x06\x12\x14\n\x0chold_seconds\x18\x06 \x01(\r\x12!\n\x05\x66\x65nce\x18\x07 \x01(\x0b\x32\x12.tidemark.v1.Fence*\\\n\nPurgeState\x12\x1b\n\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n\x12PURGE_STATE_ERASED\x10\x02*\x9d\x02\n\x12\x45rasureDelayReason\x12$\n ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n\x1c\x45RASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n\x1c\x45RASURE_DELAY_REASON_GC_HOLD\x10\x02\x12)\n%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n\x1f\x45RASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x06\x32\xc1\x07\n\x06Purges\x12<\n\x08GetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n\nListPurges\x12\x1e.tidemark.v1.ListPurgesRequest\x1a\x1f.tidemark.v1.ListPurgesResponse\x12M\n\nCheckPurge\x12\x1e.tidemark.v1.CheckPurgeRequest\x1a\x1f.tidemark.v1.CheckPurgeResponse\x12O\n\x0bGetSettings\x12$.tidemark.v1.GetPurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12U\n\x0e\x43hangeSettings\x12\'.tidemark.v1.ChangePurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12?\n\nCreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12\x41\n\x0bReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12S\n\x0cScanVersions\x12 .tidemark.v1.ScanVersionsRequest\x1a!.tidemark.v1.ScanVersionsResponse\x12\x41\n\nCreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12\x41\n\nRemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12<\n\x08GetFence\x12\x1c.tidemark.v1.GetFenceRequest\x1a\x12.tidemark.v1.FenceB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1btidemark/proto/purges.proto\x12\x0btidemark.v1\x1a\x17tidemark/proto/kv.proto\"\x87\x02\n\x05Purge\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x11\n\tprincipal\x18\x03 \x01(\t\x12 \n\x05spans\x18\x04 \x03(\x0b\x32\x11.tidemark.v1.Span\x12\x0e\n\x06\x63utoff\x18\x05 \x01(\x06\x12\x18\n\x10\x63ommit_timestamp\x18\x06 \x01(\x06\x12&\n\x05state\x18\x07 \x01(\x0e\x32\x17.tidemark.v1.PurgeState\x12\x18\n\x10\x65rasure_deadline\x18\x08 \x01(\x06\x12\x18\n\x10\x65rased_timestamp\x18\t \x01(\x06\x12)\n\x06\x64\x65lays\x18\n \x03(\x0b\x32\x19.tidemark.v1.ErasureDelay\"u\n\x0c\x45rasureDelay\x12/\n\x06reason\x18\x01 \x01(\x0e\x32\x1f.tidemark.v1.ErasureDelayReason\x12\x0f\n\x07message\x18\x02 \x01(\t\x12\x10\n\x08node_ids\x18\x03 \x03(\r\x12\x11\n\thold_name\x18\x04 \x01(\t\"+\n\x0fGetPurgeRequest\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\"\x8b\x01\n\x11ListPurgesRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x17\n\x0f\x63ommitted_after\x18\x02 \x01(\x06\x12\r\n\x05limit\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\x12\x19\n\x11wait_for_receipts\x18\x05 \x01(\x08\"j\n\x12ListPurgesResponse\x12\"\n\x06purges\x18\x01 \x03(\x0b\x32\x12.tidemark.v1.Purge\x12\x17\n\x0fnext_page_token\x18\x02 \x01(\t\x12\x17\n\x0f\x65xpired_through\x18\x03 \x01(\x06\"\xca\x01\n\x11\x43heckPurgeRequest\x12 \n\x05spans\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\x12\x0e\n\x06\x63utoff\x18\x02 \x01(\x06\x12(\n\x05purge\x18\x03 \x01(\x0b\x32\x19.tidemark.v1.PurgeOptions\x12(\n\tmutations\x18\x14 \x03(\x0b\x32\x15.tidemark.v1.Mutation\x12/\n\x0cprecondition\x18\x15 \x01(\x0b\x32\x19.tidemark.v1.Precondition\"V\n\x12\x43heckPurgeResponse\x12\x0e\n\x06\x63utoff\x18\x01 \x01(\x06\x12\x18\n\x10\x65\x61rlier_purge_id\x18\x02 \x01(\t\x12\x16\n\x0eis_interrupted\x18\x03 \x01(\x08\"\x8d\x01\n\x04Hold\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1f\n\x04span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x1c\n\x14\x65xpiration_timestamp\x18\x04 \x01(\x06\x12\x11\n\tprincipal\x18\x05 \x01(\t\x12\x12\n\nis_pending\x18\x06 \x01(\x08\"\xa6\x01\n\x11\x43reateHoldRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1f\n\x04span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x18\n\x10\x64uration_seconds\x18\x04 \x01(\r\x12!\n\x05\x66\x65nce\x18\x05 \x01(\x0b\x32\x12.tidemark.v1.Fence\x12\x12\n\nis_renewal\x18\x06 \x01(\x08\"\x12\n\x10ListHoldsRequest\"5\n\x11ListHoldsResponse\x12 \n\x05holds\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Hold\"E\n\x12ReleaseHoldRequest\x12\x0c\n\x04name\x18\x01 \x01(\t\x12!\n\x05\x66\x65nce\x18\x02 \x01(\x0b\x32\x12.tidemark.v1.Fence\"{\n\x13ScanVersionsRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\x17\n\x0fstart_timestamp\x18\x02 \x01(\x06\x12\x16\n\x0eread_timestamp\x18\x03 \x01(\x06\x12\x12\n\nolder_than\x18\x04 \x01(\x06\"\x8c\x01\n\x07Version\x12\x0b\n\x03key\x18\x01 \x01(\x0c\x12\r\n\x05value\x18\x02 \x01(\x0c\x12\x11\n\ttimestamp\x18\x03 \x01(\x06\x12\x19\n\x11\x64\x65leted_timestamp\x18\x04 \x01(\x06\x12\x1d\n\x15overwritten_timestamp\x18\x05 \x01(\x06\x12\x18\n\x10source_timestamp\x18\x06 \x01(\x06\"v\n\x14ScanVersionsResponse\x12&\n\x08versions\x18\x01 \x03(\x0b\x32\x14.tidemark.v1.Version\x12\x36\n\x0cnext_request\x18\x02 \x01(\x0b\x32 .tidemark.v1.ScanVersionsRequest\"8\n\x0fGetFenceRequest\x12%\n\nseal_spans\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\"\x84\x01\n\x0bSealRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\x12\"\n\x02id\x18\x02 \x01(\x0b\x32\x16.tidemark.v1.RequestId\x12!\n\x05\x66\x65nce\x18\x03 \x01(\x0b\x32\x12.tidemark.v1.Fence\x12\r\n\x05owner\x18\x04 \x01(\t\"!\n\x0cSealResponse\x12\x11\n\ttimestamp\x18\x01 \x01(\x06\"3\n\x10ListSealsRequest\x12\x1f\n\x04span\x18\x01 \x01(\x0b\x32\x11.tidemark.v1.Span\"`\n\x11ListSealsResponse\x12 \n\x05seals\x18\x01 \x03(\x0b\x32\x11.tidemark.v1.Span\x12)\n\x0eremaining_span\x18\x02 \x01(\x0b\x32\x11.tidemark.v1.Span\"X\n\x06GCHold\x12\n\n\x02id\x18\x01 \x01(\t\x12\x11\n\ttimestamp\x18\x02 \x01(\x06\x12\x1c\n\x14\x65xpiration_timestamp\x18\x03 \x01(\x06\x12\x11\n\tprincipal\x18\x04 \x01(\t\"\xbd\x01\n\rPurgeSettings\x12\x11\n\tmax_bytes\x18\x01 \x01(\x04\x12\x17\n\x0fmax_shard_count\x18\x02 \x01(\r\x12!\n\x19receipt_retention_seconds\x18\x03 \x01(\x04\x12\"\n\x05holds\x18\x04 \x03(\x0b\x32\x13.tidemark.v1.GCHold\x12\x17\n\x0fhistory_seconds\x18\x05 \x01(\x01\x12 \n\x18\x65rasure_deadline_seconds\x18\x06 \x01(\x01\"\x19\n\x17GetPurgeSettingsRequest\"\xcd\x01\n\x1a\x43hangePurgeSettingsRequest\x12\x11\n\tmax_bytes\x18\x01 \x01(\x04\x12\x17\n\x0fmax_shard_count\x18\x02 \x01(\r\x12!\n\x19receipt_retention_seconds\x18\x03 \x01(\x04\x12\x0f\n\x07hold_id\x18\x04 \x01(\t\x12\x16\n\x0ehold_timestamp\x18\x05 \x01(\x06\x12\x14\n\x0chold_seconds\x18\x06 \x01(\r\x12!\n\x05\x66\x65nce\x18\x07 \x01(\x0b\x32\x12.tidemark.v1.Fence*\\\n\nPurgeState\x12\x1b\n\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n\x12PURGE_STATE_ERASED\x10\x02*\x9d\x02\n\x12\x45rasureDelayReason\x12$\n ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n\x1c\x45RASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n\x1c\x45RASURE_DELAY_REASON_GC_HOLD\x10\x02\x12)\n%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n\x1f\x45RASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x06\x32\xc1\x07\n\x06Purges\x12<\n\x08GetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n\nListPurges\x12\x1e.tidemark.v1.ListPurgesRequest\x1a\x1f.tidemark.v1.ListPurgesResponse\x12M\n\nCheckPurge\x12\x1e.tidemark.v1.CheckPurgeRequest\x1a\x1f.tidemark.v1.CheckPurgeResponse\x12O\n\x0bGetSettings\x12$.tidemark.v1.GetPurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12U\n\x0e\x43hangeSettings\x12\'.tidemark.v1.ChangePurgeSettingsRequest\x1a\x1a.tidemark.v1.PurgeSettings\x12?\n\nCreateHold\x12\x1e.tidemark.v1.CreateHoldRequest\x1a\x11.tidemark.v1.Hold\x12J\n\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12\x41\n\x0bReleaseHold\x12\x1f.tidemark.v1.ReleaseHoldRequest\x1a\x11.tidemark.v1.Hold\x12S\n\x0cScanVersions\x12 .tidemark.v1.ScanVersionsRequest\x1a!.tidemark.v1.ScanVersionsResponse\x12\x41\n\nCreateSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12J\n\tListSeals\x12\x1d.tidemark.v1.ListSealsRequest\x1a\x1e.tidemark.v1.ListSealsResponse\x12\x41\n\nRemoveSeal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12<\n\x08GetFence\x12\x1c.tidemark.v1.GetFenceRequest\x1a\x12.tidemark.v1.FenceB,Z*github.com/wilvane/tidemark/api/tidemarkpbb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -33,10 +33,10 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'tidemark.proto.purges_pb2',
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z*github.com/wilvane/tidemark/api/tidemarkpb'
-  _globals['_PURGESTATE']._serialized_start=2738
-  _globals['_PURGESTATE']._serialized_end=2830
-  _globals['_ERASUREDELAYREASON']._serialized_start=2833
-  _globals['_ERASUREDELAYREASON']._serialized_end=3118
+  _globals['_PURGESTATE']._serialized_start=2785
+  _globals['_PURGESTATE']._serialized_end=2877
+  _globals['_ERASUREDELAYREASON']._serialized_start=2880
+  _globals['_ERASUREDELAYREASON']._serialized_end=3165
   _globals['_PURGE']._serialized_start=70
   _globals['_PURGE']._serialized_end=333
   _globals['_ERASUREDELAY']._serialized_start=335
@@ -54,37 +54,37 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_HOLD']._serialized_start=1043
   _globals['_HOLD']._serialized_end=1184
   _globals['_CREATEHOLDREQUEST']._serialized_start=1187
-  _globals['_CREATEHOLDREQUEST']._serialized_end=1333
-  _globals['_LISTHOLDSREQUEST']._serialized_start=1335
-  _globals['_LISTHOLDSREQUEST']._serialized_end=1353
-  _globals['_LISTHOLDSRESPONSE']._serialized_start=1355
-  _globals['_LISTHOLDSRESPONSE']._serialized_end=1408
-  _globals['_RELEASEHOLDREQUEST']._serialized_start=1410
-  _globals['_RELEASEHOLDREQUEST']._serialized_end=1479
-  _globals['_SCANVERSIONSREQUEST']._serialized_start=1481
-  _globals['_SCANVERSIONSREQUEST']._serialized_end=1604
-  _globals['_VERSION']._serialized_start=1606
-  _globals['_VERSION']._serialized_end=1720
-  _globals['_SCANVERSIONSRESPONSE']._serialized_start=1722
-  _globals['_SCANVERSIONSRESPONSE']._serialized_end=1840
-  _globals['_GETFENCEREQUEST']._serialized_start=1842
-  _globals['_GETFENCEREQUEST']._serialized_end=1898
-  _globals['_SEALREQUEST']._serialized_start=1901
-  _globals['_SEALREQUEST']._serialized_end=2033
-  _globals['_SEALRESPONSE']._serialized_start=2035
-  _globals['_SEALRESPONSE']._serialized_end=2068
-  _globals['_LISTSEALSREQUEST']._serialized_start=2070
-  _globals['_LISTSEALSREQUEST']._serialized_end=2121
-  _globals['_LISTSEALSRESPONSE']._serialized_start=2123
-  _globals['_LISTSEALSRESPONSE']._serialized_end=2219
-  _globals['_GCHOLD']._serialized_start=2221
-  _globals['_GCHOLD']._serialized_end=2309
-  _globals['_PURGESETTINGS']._serialized_start=2312
-  _globals['_PURGESETTINGS']._serialized_end=2501
-  _globals['_GETPURGESETTINGSREQUEST']._serialized_start=2503
-  _globals['_GETPURGESETTINGSREQUEST']._serialized_end=2528
-  _globals['_CHANGEPURGESETTINGSREQUEST']._serialized_start=2531
-  _globals['_CHANGEPURGESETTINGSREQUEST']._serialized_end=2736
-  _globals['_PURGES']._serialized_start=3121
-  _globals['_PURGES']._serialized_end=4082
+  _globals['_CREATEHOLDREQUEST']._serialized_end=1353
+  _globals['_LISTHOLDSREQUEST']._serialized_start=1355
+  _globals['_LISTHOLDSREQUEST']._serialized_end=1373
+  _globals['_LISTHOLDSRESPONSE']._serialized_start=1375
+  _globals['_LISTHOLDSRESPONSE']._serialized_end=1428
+  _globals['_RELEASEHOLDREQUEST']._serialized_start=1430
+  _globals['_RELEASEHOLDREQUEST']._serialized_end=1499
+  _globals['_SCANVERSIONSREQUEST']._serialized_start=1501
+  _globals['_SCANVERSIONSREQUEST']._serialized_end=1624
+  _globals['_VERSION']._serialized_start=1627
+  _globals['_VERSION']._serialized_end=1767
+  _globals['_SCANVERSIONSRESPONSE']._serialized_start=1769
+  _globals['_SCANVERSIONSRESPONSE']._serialized_end=1887
+  _globals['_GETFENCEREQUEST']._serialized_start=1889
+  _globals['_GETFENCEREQUEST']._serialized_end=1945
+  _globals['_SEALREQUEST']._serialized_start=1948
+  _globals['_SEALREQUEST']._serialized_end=2080
+  _globals['_SEALRESPONSE']._serialized_start=2082
+  _globals['_SEALRESPONSE']._serialized_end=2115
+  _globals['_LISTSEALSREQUEST']._serialized_start=2117
+  _globals['_LISTSEALSREQUEST']._serialized_end=2168
+  _globals['_LISTSEALSRESPONSE']._serialized_start=2170
+  _globals['_LISTSEALSRESPONSE']._serialized_end=2266
+  _globals['_GCHOLD']._serialized_start=2268
+  _globals['_GCHOLD']._serialized_end=2356
+  _globals['_PURGESETTINGS']._serialized_start=2359
+  _globals['_PURGESETTINGS']._serialized_end=2548
+  _globals['_GETPURGESETTINGSREQUEST']._serialized_start=2550
+  _globals['_GETPURGESETTINGSREQUEST']._serialized_end=2575
+  _globals['_CHANGEPURGESETTINGSREQUEST']._serialized_start=2578
+  _globals['_CHANGEPURGESETTINGSREQUEST']._serialized_end=2783
+  _globals['_PURGES']._serialized_start=3168
+  _globals['_PURGES']._serialized_end=4129
 # @@protoc_insertion_point(module_scope)

@@ -142,18 +142,20 @@ class Hold(_message.Message):
     def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., expiration_timestamp: _Optional[int] = ..., principal: _Optional[str] = ..., is_pending: bool = ...) -> None: ...
 
 class CreateHoldRequest(_message.Message):
-    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence")
+    __slots__ = ("name", "span", "timestamp", "duration_seconds", "fence", "is_renewal")
     NAME_FIELD_NUMBER: _ClassVar[int]
     SPAN_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DURATION_SECONDS_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    IS_RENEWAL_FIELD_NUMBER: _ClassVar[int]
     name: str
     span: _kv_pb2.Span
     timestamp: int
     duration_seconds: int
     fence: _kv_pb2.Fence
-    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
+    is_renewal: bool
+    def __init__(self, name: _Optional[str] = ..., span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., timestamp: _Optional[int] = ..., duration_seconds: _Optional[int] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., is_renewal: bool = ...) -> None: ...
 
 class ListHoldsRequest(_message.Message):
     __slots__ = ()
@@ -186,18 +188,20 @@ class ScanVersionsRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., start_timestamp: _Optional[int] = ..., read_timestamp: _Optional[int] = ..., older_than: _Optional[int] = ...) -> None: ...
 
 class Version(_message.Message):
-    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp")
+    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp", "source_timestamp")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DELETED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     OVERWRITTEN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     timestamp: int
     deleted_timestamp: int
     overwritten_timestamp: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ...) -> None: ...
+    source_timestamp: int
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanVersionsResponse(_message.Message):
     __slots__ = ("versions", "next_request")
