@@ -1,6 +1,6 @@
 # Erasure misses its deadline after an outage of all nodes that ends before it
 
-State: unfixable
+State: open
 
 - **Found by** the project's own review.
 - **Symptom.** With a deadline of 150 s and a history of 30 s, all nodes returned 25 s before the deadline, and every disk still held the row at it.

@@ -199,6 +199,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 // below pending writes, whose values would otherwise outlive a report of their erasure.
 func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
 	state := &machine.state
+	state.RequestedGCThreshold = threshold
 	threshold = min(threshold, state.getGCLimit(timestamp), state.GetUnresolvedWatermark())
 	state.GCThreshold = max(state.GCThreshold, threshold)
 	machine.results.clearValueHashes(state.GCThreshold)

@@ -207,6 +207,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
 		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
 		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals, Recoveries: metadata.Recoveries,
+		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold),
 	}
 	return state.indexRecords()
 }
@@ -219,7 +220,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp), Recoveries: state.Recoveries,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
-		SealRemovals: state.SealRemovals, OwnedSeals: state.OwnedSeals,
+		SealRemovals: state.SealRemovals, OwnedSeals: state.OwnedSeals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -27,6 +27,8 @@ type State struct {
 	HighestTimestamp hlc.Timestamp
 	// GCThreshold is the lowest readable timestamp. It is below every timestamp in Prepared and Pending.
 	GCThreshold hlc.Timestamp
+	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
+	RequestedGCThreshold hlc.Timestamp
 	// GCPolicy limits GCThreshold. It is nil until a leader has logged one.
 	GCPolicy       *shardpb.GCPolicy
 	ClusterVersion uint32

@@ -81,14 +81,14 @@ func (store *Store) getClockStepDelay() time.Duration {
 }
 
 // limitGCTime returns the time from which a leader measures the history. A new process cannot tell an outage from
-// clocks that are ahead, so it takes the time by which the shard's GC threshold is overdue for a forward step.
+// clocks that are ahead, so it takes the time by which the shard's last request for a GC threshold is overdue for a forward step.
 func (store *Store) limitGCTime(local *localShard, gcTime hlc.Timestamp) hlc.Timestamp {
 	erasure, state := &store.maintenance.erasure, local.replica.GetState()
 	age := erasure.clockSteps.GetAge(store.options.Clock)
 	if age >= store.getHistory() || state.GCThreshold == 0 {
 		return gcTime
 	}
-	limit := state.GCThreshold.Add(state.GCPolicy.GetHistory())
+	limit := max(state.GCThreshold, state.RequestedGCThreshold).Add(state.GCPolicy.GetHistory())
 	if state.AppliedTerm >= local.replica.GetRoute().Term { // Otherwise the log may hold a later threshold.
 		if local.maxStartTime == 0 {
 			local.maxStartTime = limit.Add(store.getGCInterval() - age)

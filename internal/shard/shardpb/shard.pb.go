@@ -1892,6 +1892,8 @@ type Metadata struct {
 	SealRemovals []*SealRemoval `protobuf:"bytes,26,rep,name=seal_removals,json=sealRemovals,proto3" json:"seal_removals,omitempty"`
 	// In the order of their creation. Those of one owner are disjoint.
 	OwnedSeals []*OwnedSeal `protobuf:"bytes,27,rep,name=owned_seals,json=ownedSeals,proto3" json:"owned_seals,omitempty"`
+	// The threshold of the last AdvanceGC, before holds and unresolved writes limited it.
+	RequestedGcThreshold uint64 `protobuf:"fixed64,35,opt,name=requested_gc_threshold,json=requestedGcThreshold,proto3" json:"requested_gc_threshold,omitempty"`
 	// In log order.
 	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2066,6 +2068,13 @@ func (x *Metadata) GetOwnedSeals() []*OwnedSeal {
 		return x.OwnedSeals
 	}
 	return nil
+}
+
+func (x *Metadata) GetRequestedGcThreshold() uint64 {
+	if x != nil {
+		return x.RequestedGcThreshold
+	}
+	return 0
 }
 
 func (x *Metadata) GetRecoveries() []*Recovery {
@@ -2644,7 +2653,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
-	"\x04seal\x18\f \x01(\bR\x04seal\"\xe4\b\n" +
+	"\x04seal\x18\f \x01(\bR\x04seal\"\x9a\t\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2668,7 +2677,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12C\n" +
 	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x12=\n" +
 	"\vowned_seals\x18\x1b \x03(\v2\x1c.tidemark.shard.v1.OwnedSealR\n" +
-	"ownedSeals\x12;\n" +
+	"ownedSeals\x124\n" +
+	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
 	"recoveries\"g\n" +

@@ -2046,6 +2046,14 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.RequestedGcThreshold != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestedGcThreshold))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x99
+	}
 	if len(m.OwnedSeals) > 0 {
 		for iNdEx := len(m.OwnedSeals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OwnedSeals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3552,6 +3560,9 @@ func (m *Metadata) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequestedGcThreshold != 0 {
+		n += 10
 	}
 	if len(m.Recoveries) > 0 {
 		for _, e := range m.Recoveries {
@@ -8077,6 +8088,16 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedGcThreshold", wireType)
+			}
+			m.RequestedGcThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedGcThreshold = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
@@ -13266,6 +13287,16 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 35:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedGcThreshold", wireType)
+			}
+			m.RequestedGcThreshold = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestedGcThreshold = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Recoveries", wireType)
