@@ -51,6 +51,8 @@ type Options struct {
 	// DefersRemoval makes Open remove no table. The caller checks that the manifest is current, and then
 	// calls RemoveObsoleteFiles: a truncated or old manifest is valid, but lacks the newest tables.
 	DefersRemoval bool
+	// SuspectTableNumbers makes Open verify every block of the trees that include one of those tables.
+	SuspectTableNumbers []uint64
 	// ScanCacheBytes bounds the deletion vectors, empty intervals and span summaries of all trees.
 	ScanCacheBytes int64
 	// PageWorkLimit bounds the work of View.ScanPage that yields no row, in steps of a merge.
@@ -147,7 +149,11 @@ func Open(options Options) (*Engine, []Recovered, error) {
 	})
 	var recovered []Recovered
 	for _, record := range records {
-		tree, err := engine.recoverTree(record)
+		recoverTree := engine.recoverTree
+		if engine.hasSuspectTable(record) {
+			recoverTree = engine.recoverSuspectTree
+		}
+		tree, err := recoverTree(record)
 		if err != nil && !errors.Is(err, ErrCorruption) {
 			return nil, nil, errors.Join(err, engine.Close())
 		}

@@ -35,8 +35,10 @@ type lossRecord struct {
 	// unsavedShards are the learners in completeShards that the file lacks. They count as affected.
 	unsavedShards       map[identity.ShardID]bool
 	isChanged, isSaving bool
-	// orphanShardIDs have a log but no checkpoint, because of a loss that is recorded already.
+	// orphanShardIDs may have a log but no checkpoint, because of a loss that is recorded already.
 	orphanShardIDs []uint64
+	// suspectTables are the numbers of the tables that a start must verify, because their replica has found corruption.
+	suspectTables []uint64
 	// waiters run when the current contents are durable.
 	waiters []func()
 }
@@ -53,7 +55,7 @@ func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) erro
 	if !record.hasLoss || errors.Is(err, statefile.ErrDamaged) {
 		return nil
 	}
-	record.orphanShardIDs = contents.OrphanShardIds
+	record.orphanShardIDs, record.suspectTables = contents.OrphanShardIds, contents.SuspectTableNumbers
 	for index, id := range contents.CompleteShardIds {
 		span := emptySpan
 		if index < len(contents.CompleteSpans) {
@@ -115,7 +117,7 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 // takeContents returns the message to save.
 func (record *lossRecord) takeContents() *storepb.DataLoss {
 	record.isChanged = false
-	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs)}
+	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs), SuspectTableNumbers: slices.Clone(record.suspectTables)}
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
 		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
@@ -174,6 +176,23 @@ func (store *Store) recordShardLoss(id identity.ShardID, done func()) {
 	store.saveLossRecord()
 }
 
+// recordCorruption starts to save that the tables of a stopped replica must not be used unverified, and that its log is kept.
+func (store *Store) recordCorruption(id identity.ShardID) {
+	record := &store.loss
+	record.suspectTables = slices.Compact(slices.Sorted(slices.Values(append(store.engine.ListTableNumbers(id), record.suspectTables...))))
+	if !slices.Contains(record.orphanShardIDs, uint64(id)) {
+		record.orphanShardIDs = append(record.orphanShardIDs, uint64(id))
+	}
+	store.recordShardLoss(id, func() {})
+}
+
+// clearSuspectTables ends a start's suspicion once every table has been verified or replaced. A lost manifest may name others.
+func (store *Store) clearSuspectTables() {
+	if len(store.loss.suspectTables) > 0 && len(store.ListCorruptShards()) == 0 && !store.engine.HasKeptFiles() {
+		store.loss.suspectTables, store.loss.isChanged = nil, true
+	}
+}
+
 // saveLossRecord starts to write the record if it has changed. Call it periodically.
 func (store *Store) saveLossRecord() {
 	record := &store.loss
@@ -208,6 +227,7 @@ func (store *Store) openEngine(ownership identity.Ownership) (recovered []lsm.Re
 		FS: reservingFS{store.volumes, options.Budgets}, Directory: filepath.Join(options.DataDirectory, tableDirectoryName), Random: options.Random,
 		ScanCacheBytes: options.Budgets.ScanCacheBytes, PageWorkLimit: options.Budgets.PageWorkLimit, MaxOpenFiles: options.Budgets.OpenTableCount,
 		BlockCacheBytes: options.Budgets.BlockCacheBytes, Logger: options.Logger, PaceFlush: store.paceFlush, PaceCompaction: store.paceCompaction,
+		SuspectTableNumbers: store.loss.suspectTables,
 	}
 	if store.engine, recovered, err = lsm.Open(engineOptions); !errors.Is(err, lsm.ErrCorruption) {
 		return recovered, err

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -27,6 +28,16 @@ func (store *Store) findKeptLog(snapshot *incomingSnapshot) *keptLog {
 		return &keptLog{Group: group}
 	}
 	return nil
+}
+
+// hasEntryAfterTerm reports whether the log ends in a later term of the same epoch, so that the leader of term may lack its
+// committed entries. The lineage decides between two epochs. It accepts a nil log, and zero for an unknown term.
+func (kept *keptLog) hasEntryAfterTerm(term uint64) bool {
+	if kept == nil || term == 0 {
+		return false
+	}
+	lastTerm := kept.GetTerm(kept.GetLastIndex())
+	return lastTerm > term && identity.GetEpoch(lastTerm) == identity.GetEpoch(term)
 }
 
 // checkSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed

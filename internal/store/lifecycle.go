@@ -166,17 +166,20 @@ func (store *Store) handleStorageError(failed *replica.Replica, err error) {
 	store.options.Logger.Error("replica is corrupt, and waits for a copy from its peers", "shard", failed.GetShardID(), "error", err)
 	store.stats.CorruptReplicas++
 	store.stopUntilSnapshot(failed, err)
+	// No snapshot can replace the tables of the only voter, so a restart must still offer their readable rows.
+	if failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
+		store.recordCorruption(failed.GetShardID())
+	}
 }
 
-// stopUntilSnapshot discards the log of a replica whose tables cannot be used because of cause. The only
-// voter keeps it: no snapshot can replace its entries, and a restart may find the tables readable again.
+// stopUntilSnapshot stops a replica whose tables cannot be used because of cause. It discards a log that a recovery
+// has given up. That of a corrupt replica is kept, because it may hold the last copy of a write.
 func (store *Store) stopUntilSnapshot(failed *replica.Replica, cause error) {
 	local := store.shardsByID[failed.GetShardID()]
 	local.corruption, local.stoppedDescriptor, local.peers = cause, failed.GetState().Descriptor, failed.GetState().Descriptor.Replicas
-	if errors.Is(cause, lsm.ErrCorruption) && !failed.GetState().Descriptor.HasOtherVoter(store.options.NodeID) {
+	if errors.Is(cause, lsm.ErrCorruption) {
 		local.keptLog = &keptLog{failed.GetLogGroup(), failed.GetCheckpointState()}
 	}
-	// Without its tables the replica cannot checkpoint, so its records would pin the node's log.
 	store.stopReplica(local, func() {
 		store.recordShardLoss(local.id, func() {
 			if local.keptLog == nil {

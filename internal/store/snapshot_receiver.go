@@ -29,8 +29,10 @@ type incomingSnapshot struct {
 	erasedThrough, unresolvedWatermark hlc.Timestamp
 	writer                             *lsm.SnapshotWriter
 	// partialData is the data that the next chunk continues.
-	partialData  []byte
+	partialData []byte
+	// isFromLeader is cleared if a kept log shows that senderTerm has ended.
 	isFromLeader bool
+	senderTerm   uint64
 	// timeout is nil while a task uses the writer.
 	timeout env.Timer
 	// earlyChunks holds, by sequence, the handlers of chunks that arrived before their turn.
@@ -131,7 +133,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 	snapshot := &incomingSnapshot{
 		transferID: chunk.TransferId, sender: from, senderBoot: store.options.Transport.GetBootID(from), earlyChunks: map[uint64]func(){},
 		isFromLeader: chunk.IsFromLeader, state: state, erasedThrough: hlc.Timestamp(chunk.ErasedThrough), unresolvedWatermark: hlc.Timestamp(chunk.UnresolvedWatermark),
-		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()},
+		spec: lsm.TreeSpec{ShardID: id, ReplicaID: member.GetReplicaID(), Span: state.Descriptor.GetKeySpan()}, senderTerm: chunk.SenderTerm,
 	}
 	if reply := store.checkSnapshot(snapshot); reply != nil {
 		return nil, reply
@@ -145,6 +147,7 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 // checkSnapshot returns a reply if the snapshot must not be installed.
 func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	store.ObserveDescriptor(snapshot.state.Descriptor)
+	snapshot.isFromLeader = snapshot.isFromLeader && !store.findKeptLog(snapshot).hasEntryAfterTerm(snapshot.senderTerm)
 	local := store.shardsByID[snapshot.spec.ShardID]
 	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID && !local.replica.CanInstall(snapshot.state) {
 		return makeRefusal("a recovery separates the snapshot from the replica")

@@ -106,7 +106,7 @@ func (store *Store) startSnapshots() {
 			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
-				IsFromLeader: leader.IsLeader(),
+				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
 			}
 			store.readSnapshotChunk(transfer)
 		}

@@ -171,6 +171,7 @@ func Open(options Options) (*Store, error) {
 	if err := store.recoverReplicas(recovered); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
+	store.clearSuspectTables()
 	if err := options.removeAcceptanceFile(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}

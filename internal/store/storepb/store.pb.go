@@ -43,7 +43,9 @@ type SnapshotChunk struct {
 	IsDataPartial bool `protobuf:"varint,10,opt,name=is_data_partial,json=isDataPartial,proto3" json:"is_data_partial,omitempty"`
 	IsLast        bool `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// In the first chunk: the sender leads the shard.
-	IsFromLeader  bool `protobuf:"varint,11,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	IsFromLeader bool `protobuf:"varint,11,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	// In the first chunk: the sender's term. Zero means unknown.
+	SenderTerm    uint64 `protobuf:"varint,12,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +157,13 @@ func (x *SnapshotChunk) GetIsFromLeader() bool {
 	return false
 }
 
+func (x *SnapshotChunk) GetSenderTerm() uint64 {
+	if x != nil {
+		return x.SenderTerm
+	}
+	return 0
+}
+
 type SnapshotReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, the transfer has failed.
@@ -235,10 +244,12 @@ type DataLoss struct {
 	// The spans that those shards had when they were listed, in the same order, or none. A shard that
 	// is split off one of them later has lost nothing either.
 	CompleteSpans []*KeySpan `protobuf:"bytes,2,rep,name=complete_spans,json=completeSpans,proto3" json:"complete_spans,omitempty"`
-	// The shards that the manifest lacked when the loss was recorded, and whose logs were kept.
+	// The shards whose logs were kept when their loss was recorded. A manifest that lacks one of them proves no further loss.
 	OrphanShardIds []uint64 `protobuf:"varint,3,rep,packed,name=orphan_shard_ids,json=orphanShardIds,proto3" json:"orphan_shard_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The tables of the replicas that found corruption while they ran. A start reads each shard that has one of them in full.
+	SuspectTableNumbers []uint64 `protobuf:"varint,4,rep,packed,name=suspect_table_numbers,json=suspectTableNumbers,proto3" json:"suspect_table_numbers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DataLoss) Reset() {
@@ -288,6 +299,13 @@ func (x *DataLoss) GetCompleteSpans() []*KeySpan {
 func (x *DataLoss) GetOrphanShardIds() []uint64 {
 	if x != nil {
 		return x.OrphanShardIds
+	}
+	return nil
+}
+
+func (x *DataLoss) GetSuspectTableNumbers() []uint64 {
+	if x != nil {
+		return x.SuspectTableNumbers
 	}
 	return nil
 }
@@ -573,7 +591,7 @@ var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\"internal/shard/shardpb/shard.proto\"\xf2\x02\n" +
+	"\"internal/store/storepb/store.proto\x12\x11tidemark.store.v1\x1a\"internal/shard/shardpb/shard.proto\"\x93\x03\n" +
 	"\rSnapshotChunk\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -587,17 +605,20 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0fis_data_partial\x18\n" +
 	" \x01(\bR\risDataPartial\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12$\n" +
-	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\"\x98\x01\n" +
+	"\x0eis_from_leader\x18\v \x01(\bR\fisFromLeader\x12\x1f\n" +
+	"\vsender_term\x18\f \x01(\x04R\n" +
+	"senderTerm\"\x98\x01\n" +
 	"\rSnapshotReply\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12%\n" +
 	"\x0erequired_index\x18\x03 \x01(\x04R\rrequiredIndex\x12%\n" +
-	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\xa5\x01\n" +
+	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\"\xd9\x01\n" +
 	"\bDataLoss\x12,\n" +
 	"\x12complete_shard_ids\x18\x01 \x03(\x04R\x10completeShardIds\x12A\n" +
 	"\x0ecomplete_spans\x18\x02 \x03(\v2\x1a.tidemark.store.v1.KeySpanR\rcompleteSpans\x12(\n" +
-	"\x10orphan_shard_ids\x18\x03 \x03(\x04R\x0eorphanShardIds\"1\n" +
+	"\x10orphan_shard_ids\x18\x03 \x03(\x04R\x0eorphanShardIds\x122\n" +
+	"\x15suspect_table_numbers\x18\x04 \x03(\x04R\x13suspectTableNumbers\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"j\n" +
