@@ -79,9 +79,11 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 		done(WriteResult{}, convertError(batch.misuse, nil))
 		return
 	}
-	if write.Purge.GetName() != "" && batch.cutoff == 0 {
+	if write.Purge.GetName() != "" {
 		write.Purge = proto.CloneOf(write.Purge)
-		write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
+		if write.Purge.ClaimsOnly = !write.Purge.Seal; batch.cutoff == 0 {
+			write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
+		}
 	}
 	var purge *pendingPurge
 	if len(batch.rangeDeletes) > 0 && batch.cutoff == 0 && !write.Purge.GetSeal() {
@@ -112,6 +114,9 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 			return
 		}
 		done(convertWriteResponse(response.Write), nil)
+	}
+	if write.Purge.GetClaimsOnly() {
+		call.addWriteAfterClaim()
 	}
 	if purge == nil {
 		call.dispatch()

@@ -832,7 +832,10 @@ type PurgeOptions struct {
 	// the seal permission. The write must have only range deletes, and no cutoff.
 	Seal bool `protobuf:"varint,11,opt,name=seal,proto3" json:"seal,omitempty"`
 	// For a write with seal. Its token may also be the result of GetTimestamp for the spans.
-	Fence         *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
+	// For a named write without seal: store the cutoff under the name, and remove nothing. The response has no
+	// commit_timestamp, unless an earlier run has committed. A client sends this first, and then the write without it.
+	ClaimsOnly    bool `protobuf:"varint,13,opt,name=claims_only,json=claimsOnly,proto3" json:"claims_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +924,13 @@ func (x *PurgeOptions) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *PurgeOptions) GetClaimsOnly() bool {
+	if x != nil {
+		return x.ClaimsOnly
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -2711,7 +2721,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xad\x02\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xce\x02\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2722,7 +2732,9 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x0fcutoff_argument\x18\n" +
 	" \x01(\tR\x0ecutoffArgument\x12\x12\n" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12(\n" +
-	"\x05fence\x18\f \x01(\v2\x12.tidemark.v1.FenceR\x05fence\"\x8e\x01\n" +
+	"\x05fence\x18\f \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1f\n" +
+	"\vclaims_only\x18\r \x01(\bR\n" +
+	"claimsOnly\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +

@@ -236,6 +236,8 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("purge.name has %d bytes, above the limit of %d", len(name), MaxPurgeNameBytes)
 	case len(request.RangeDeletes) == 0 && name != "":
 		return newInvalidError("purge.name is %q, but the write has no range_deletes", name)
+	case request.Purge.GetClaimsOnly() && (name == "" || request.Purge.Seal):
+		return newInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
 	case len(argument) > MaxPurgeNameBytes:
 		return newInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
 	}

@@ -42,6 +42,8 @@ func TestValidateRefusesAndNamesTheParameter(t *testing.T) {
 		`end is "k", but unbounded_end is set`:                     {RangeDeletes: []*Span{{UnboundedStart: true, End: key, UnboundedEnd: true}}},
 		"cutoff is 1700000000000, below the limit":                 {RangeDeletes: spans, Cutoff: 1_700_000_000_000},
 		"but the write has no range_deletes":                       {Mutations: puts, Cutoff: validTimestamp},
+		"needs purge.name":                                         {RangeDeletes: spans, Purge: &PurgeOptions{ClaimsOnly: true}},
+		"excludes purge.seal":                                      {RangeDeletes: spans, Purge: &PurgeOptions{Name: "n", Seal: true, ClaimsOnly: true}},
 		`purge.name is "n"`:                                        {Mutations: puts, Purge: &PurgeOptions{Name: "n"}},
 		"purge.name has 8193 bytes":                                {RangeDeletes: spans, Purge: &PurgeOptions{Name: string(longKey)}},
 		"if_absent false and if_timestamp 0":                       {Mutations: puts, Precondition: &Precondition{Key: key}},

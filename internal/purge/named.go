@@ -248,7 +248,12 @@ func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 	})
 }
 
+// sendWrite continues a request that owns the claim.
 func (named *namedWrite) sendWrite() {
+	if named.write.Purge.ClaimsOnly {
+		named.respond(&pb.Response{Write: &pb.WriteResponse{Cutoff: named.claim.Cutoff}})
+		return
+	}
 	named.service.sendPurge(named.makeWrite(named.claim), named.handleAnswer)
 }
 

@@ -181,3 +181,19 @@ def test_page_continues_after_short_responses(client: Client, proxy: Proxy, prox
     page = proxied.scan_page(Span.from_prefix(b"short-page/"), limit=3)
     assert [row.key for row in page.rows] == keys[:3]
     assert page.remaining_span is not None
+
+
+def test_named_purge_has_an_unknown_outcome_only_after_its_cutoff_is_stored(client: Client, proxy: Proxy, proxied: Client) -> None:
+    span = Span.from_prefix(b"claimed/")
+    client.put(b"claimed/old", b"")
+    proxy.faults = [kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_REQUEST_EXPIRED]
+    with pytest.raises(tidemark.TidemarkError) as raised:
+        proxied.delete_range(span, name="claimed")
+    assert not isinstance(raised.value, tidemark.OutcomeUnknownError)
+    assert [write.purge.claims_only for write in proxy.writes] == [True, True]
+
+    proxy.faults = [lambda: client.put(b"claimed/new", b"")]
+    result = proxied.delete_range(span, name="claimed")
+    assert [write.purge.claims_only for write in proxy.writes[2:]] == [True, True, False]
+    assert not result.already_run
+    assert [row.key for row in client.scan(span)] == [b"claimed/new"]

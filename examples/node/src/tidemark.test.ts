@@ -12,7 +12,7 @@ import tls from "node:tls";
 
 import * as grpc from "@grpc/grpc-js";
 
-import { Tidemark } from "./tidemark";
+import { type Batch, Tidemark } from "./tidemark";
 
 const directory = mkdtempSync(path.join(tmpdir(), "tidemark-node-"));
 const binary = path.join(directory, "tidemark");
@@ -76,6 +76,43 @@ test("an invalid cutoff or name removes nothing", async () => {
   }
   await assert.rejects(db.write({ rangeDeletes: [span], purge: { name: "" } }), { code: "INVALID_ARGUMENT" });
   assert.deepEqual(await listKeys(), keys);
+});
+
+test("a purge with the default cutoff is refused under the name of one with another cutoff", async () => {
+  const { commitTimestamp } = await putAll();
+  await db.write({ rangeDeletes: [span], cutoff: commitTimestamp, purge: { name: "retention", cutoffArgument: "90 days" } });
+  await assert.rejects(db.write({ rangeDeletes: [span], purge: { name: "retention" } }), { code: "INVALID_ARGUMENT", message: /"90 days"/ });
+});
+
+test("only the rerun of a named purge needs no cutoff", async (context) => {
+  const timingOut = new Tidemark(listAddresses(), { cutoffTimeoutMs: 1e-6 });
+  context.after(() => timingOut.close());
+  const purge = { rangeDeletes: [span], purge: { name: "rerun" } };
+  await assert.rejects(timingOut.write(purge), { code: "CUTOFF_TIMEOUT" });
+  const first = await db.write(purge);
+  assert.equal(first.alreadyRun, false);
+  assert.deepEqual(await timingOut.write(purge), { ...first, alreadyRun: true });
+});
+
+test("a named purge whose claim is not confirmed is not applied", async (context) => {
+  const requests: Batch[] = [];
+  const failing = new Tidemark(listAddresses(), { cutoffTimeoutMs });
+  context.after(() => failing.close());
+  for (const node of failing["nodes"]) {
+    context.mock.method(node, "write", (request: Batch, _metadata: unknown, _options: unknown, done: (error: unknown) => void) => {
+      requests.push(request);
+      failing.close();
+      done({ message: "the connection was lost", metadata: new grpc.Metadata() });
+    });
+  }
+  await assert.rejects(failing.write({ rangeDeletes: [span], purge: { name: "unconfirmed" } }), { code: "UNAVAILABLE" });
+  assert.deepEqual(requests.map((request) => request.purge?.claimsOnly), [true]);
+});
+
+test("a scan without a span is refused", async () => {
+  for (const request of [{}, { span: null }]) {
+    await assert.rejects(db.scanRows(request).next(), { code: "INVALID_ARGUMENT", message: /^span is/ });
+  }
 });
 
 test("strings are refused as keys, bounds and values", async () => {

@@ -180,9 +180,29 @@ export class Tidemark {
     checkBatch(original);
     const batch = structuredClone(original); // The caller may reuse its buffers.
     if (batch.rangeDeletes?.length && !batch.purge?.seal) {
-      batch.cutoff ??= await this.fixCutoff(batch.rangeDeletes, startTime);
+      if (batch.cutoff === undefined && batch.purge?.name) {
+        Object.assign(batch.purge, { requiresClaim: true, cutoffArgument: "default" });
+      }
+      batch.cutoff ??= await this.fixCutoff(batch.rangeDeletes, startTime).catch((error: TidemarkError) =>
+        // A rerun of a named purge needs no cutoff, because it has that of the first run.
+        batch.purge?.name && error.code === "CUTOFF_TIMEOUT" ? undefined : Promise.reject(error),
+      );
     }
     const deadline = Date.now() + CALL_TIMEOUT_MS;
+    if (batch.purge?.name && !batch.purge.seal) {
+      // The name gets its cutoff first, so that the rerun after an unknown outcome cannot take a later one.
+      const earlier = await this.sendWrite({ ...batch, purge: { ...batch.purge, claimsOnly: true } }, deadline).catch((error: TidemarkError) => {
+        const message = `the purge removed nothing, because the claim of its name is not confirmed: ${error.message}`;
+        throw error.code === "OUTCOME_UNKNOWN" ? new TidemarkError("UNAVAILABLE", message) : error;
+      });
+      if (earlier.commitTimestamp !== "0") {
+        return earlier;
+      }
+    }
+    return this.sendWrite(batch, deadline);
+  }
+
+  private async sendWrite(batch: Batch, deadline: number): Promise<WriteResponse__Output> {
     for (let needsFence = true; ; ) {
       if (needsFence && batch.rangeDeletes?.length && batch.purge?.seal) {
         batch.purge.fence = { token: await this.fetchFenceToken(batch.rangeDeletes, deadline) };
@@ -216,6 +236,9 @@ export class Tidemark {
 
   /** Yields the rows of every page, all at one timestamp. request.limit is the page size. */
   async *scanRows(request: WithoutBase64<ScanRequest>): AsyncGenerator<Row__Output> {
+    if (!request.span) {
+      throw new TidemarkError("INVALID_ARGUMENT", `span is ${request.span}, expected the keys to scan`);
+    }
     checkSpan("span", request.span);
     if (request.readTimestamp !== undefined) {
       checkTimestamp("readTimestamp", request.readTimestamp);

@@ -140,15 +140,24 @@ class Client:
         try:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time)
+            if request.purge.name and not request.purge.seal:
+                request.purge.claims_only = True
             while True:
                 if request.purge.seal:
                     request.purge.fence.CopyFrom(self._fetch_fence(request.range_deletes, retry))
                 # AttemptError means that no attempt with this ID will apply.
                 with self._sequencer.assign_id(request), suppress(AttemptError):
                     result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
+                    if request.purge.claims_only and not result.commit_timestamp:  # A rerun now has this cutoff.
+                        request.purge.claims_only = retry.may_have_applied = False
+                        continue
                     return WriteResult(result.commit_timestamp, result.cutoff or None, result.purge_id or None, result.already_run)
         except TidemarkError as failure:
-            error = OutcomeUnknownError(f"the write may have been applied: {failure}") if retry.may_have_applied else failure
+            error = failure
+            if retry.may_have_applied and not request.purge.claims_only:
+                error = OutcomeUnknownError(f"the write may have been applied: {failure}")
+            elif request.purge.claims_only and isinstance(failure, OutcomeUnknownError):
+                error = UnavailableError(f"the purge removed nothing, because the claim of its name is not confirmed: {failure}")
             error.cutoff = request.cutoff or None
             raise error from None
 
