@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
@@ -144,9 +146,7 @@ func (client *Client) updateRoutes(routes []*pb.Route) {
 	}
 	// The cache must not retain the response's buffer.
 	for _, route := range routes {
-		if shard := route.Shard; shard != nil {
-			shard.Start, shard.End = slices.Clone(shard.Start), slices.Clone(shard.End)
-		}
+		route.Shard = proto.CloneOf(route.Shard)
 	}
 	client.routeMutex.Lock()
 	defer client.routeMutex.Unlock()

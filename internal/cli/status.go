@@ -248,9 +248,16 @@ func (app *app) recoverShards(ctx context.Context, isConfirmed bool) error {
 	if err := app.printResult(cluster, func(writer io.Writer) { app.printClusterStatus(writer, cluster) }); err != nil {
 		return err
 	}
+	return checkRecovered(cluster)
+}
+
+// checkRecovered tolerates a directory that is only electing its leader.
+func checkRecovered(cluster *pb.ClusterStatus) error {
 	if !cluster.IsAvailable {
 		return newExitError(exitUnavailable, "%s still cannot serve", formatCount(cluster.UnavailableShardCount, "shard"))
-	} else if directory := cluster.Directory; !directory.IsAvailable && (directory.NeedsRecovery || len(directory.MissingNodeIds) > 0) {
+	}
+	directory := cluster.Directory
+	if !directory.IsAvailable && (directory.NeedsRecovery || len(directory.MissingNodeIds) > 0 || len(directory.Route.GetShard().GetReplicas()) == 0) {
 		return newExitError(exitUnavailable, "the directory still cannot serve")
 	}
 	return nil
