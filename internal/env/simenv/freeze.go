@@ -5,8 +5,10 @@ package simenv
 func (process *Process) Freeze() (resume func()) {
 	process.Pause()
 	process.setFrozen(true)
+	startTime := process.world.now
 	return func() {
 		process.setFrozen(false)
+		process.shortenExtensions(process.world.now - startTime)
 		process.Resume()
 	}
 }

@@ -30,6 +30,7 @@ type Process struct {
 
 	// The monotonic clock showed monotonicBase at the world time baseTime, and runs clockRate times as fast.
 	monotonicBase, baseTime, clockRate time.Duration
+	extendedTimers                     []*extendedTimer
 	extendDelay                        func(time.Duration) time.Duration
 	observer                           func(isCycleEnd bool)
 
@@ -88,7 +89,7 @@ func (process *Process) AdvanceMonotonicTime(duration time.Duration) {
 	process.requestTimerCycle()
 }
 
-// SetTimerExtension makes Schedule wait for extendDelay(delay), which is at least delay.
+// SetTimerExtension makes Schedule wait for extendDelay(delay), which is at least delay. A freeze counts towards the extension.
 func (process *Process) SetTimerExtension(extendDelay func(delay time.Duration) time.Duration) {
 	process.extendDelay = extendDelay
 }
@@ -137,10 +138,20 @@ func (process *Process) Defer(phase env.Phase, callback func()) {
 
 // Schedule implements env.Loop.
 func (process *Process) Schedule(delay time.Duration, callback func()) env.Timer {
+	now, extendedDelay := process.GetMonotonicTime(), delay
 	if process.extendDelay != nil {
-		delay = process.extendDelay(delay)
+		extendedDelay = process.extendDelay(delay)
 	}
-	deadline := process.GetMonotonicTime() + max(delay, 0)
+	if extendedDelay == delay {
+		return process.pushTimer(now+max(delay, 0), callback)
+	}
+	timer := &extendedTimer{process: process, requestedDeadline: now + delay, deadline: now + extendedDelay, callback: callback}
+	process.extendedTimers = append(process.extendedTimers, timer)
+	timer.push()
+	return timer
+}
+
+func (process *Process) pushTimer(deadline time.Duration, callback func()) env.Timer {
 	process.requestCycle(process.convertToWorldTime(deadline))
 	return process.timers.Push(deadline, callback)
 }

@@ -118,3 +118,20 @@ func TestPauseStallAndKill(t *testing.T) {
 	process.Kill()
 	require.False(t, world.RunUntil(func() bool { return actual != nil }, time.Second))
 }
+
+func TestFreezeCountsTowardsATimersExtension(t *testing.T) {
+	for freezeDuration, expectedTime := range map[time.Duration]time.Duration{4 * time.Second: 10 * time.Second, 20 * time.Second: 21 * time.Second} {
+		world := NewWorld(1)
+		process := world.StartProcess()
+		process.SetTimerExtension(func(delay time.Duration) time.Duration { return 10 * delay })
+		var expirationTimes []time.Duration
+		recordTime := func() { expirationTimes = append(expirationTimes, world.now.Round(time.Second)) }
+		process.Schedule(time.Second, recordTime)
+		cancelled, resume := process.Schedule(time.Second, recordTime), process.Freeze()
+		world.RunFor(freezeDuration)
+		resume()
+		cancelled.Cancel()
+		world.RunFor(time.Minute)
+		require.Equal(t, []time.Duration{expectedTime}, expirationTimes)
+	}
+}
