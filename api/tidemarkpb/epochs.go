@@ -70,7 +70,9 @@ func (descriptor *ShardDescriptor) MergeReplacements(replacements []*ShardRecove
 		for _, epoch := range replacement.ReplacedEpochs {
 			if index >= 0 && !slices.Contains(lineage[index].ReplacedEpochs, epoch) {
 				own := lineage[index]
-				lineage[index] = &ShardRecovery{Epoch: own.Epoch, ShardStart: own.ShardStart, ReplacedEpochs: append(slices.Clip(own.ReplacedEpochs), epoch)}
+				lineage[index] = &ShardRecovery{
+					Epoch: own.Epoch, ShardStart: own.ShardStart, KeptThrough: own.KeptThrough, ReplacedEpochs: append(slices.Clip(own.ReplacedEpochs), epoch),
+				}
 				isChanged = true
 			}
 		}

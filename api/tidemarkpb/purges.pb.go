@@ -29,6 +29,8 @@ const (
 	PurgeState_PURGE_STATE_COMMITTED PurgeState = 1
 	// No file on any node holds a covered version.
 	PurgeState_PURGE_STATE_ERASED PurgeState = 2
+	// An operator's recovery of a shard may have given the purge up, so its rows may be readable. This state is final.
+	PurgeState_PURGE_STATE_GIVEN_UP PurgeState = 3
 )
 
 // Enum value maps for PurgeState.
@@ -37,11 +39,13 @@ var (
 		0: "PURGE_STATE_UNSPECIFIED",
 		1: "PURGE_STATE_COMMITTED",
 		2: "PURGE_STATE_ERASED",
+		3: "PURGE_STATE_GIVEN_UP",
 	}
 	PurgeState_value = map[string]int32{
 		"PURGE_STATE_UNSPECIFIED": 0,
 		"PURGE_STATE_COMMITTED":   1,
 		"PURGE_STATE_ERASED":      2,
+		"PURGE_STATE_GIVEN_UP":    3,
 	}
 )
 
@@ -88,6 +92,8 @@ const (
 	ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION ErasureDelayReason = 5
 	// The purge was erased, but a node has since returned with an old copy of its disk.
 	ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK ErasureDelayReason = 6
+	// The state is PURGE_STATE_GIVEN_UP, and the purge must be repeated.
+	ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY ErasureDelayReason = 7
 )
 
 // Enum value maps for ErasureDelayReason.
@@ -100,6 +106,7 @@ var (
 		4: "ERASURE_DELAY_REASON_COMPACTION",
 		5: "ERASURE_DELAY_REASON_CONFIRMATION",
 		6: "ERASURE_DELAY_REASON_RESTORED_DISK",
+		7: "ERASURE_DELAY_REASON_RECOVERY",
 	}
 	ErasureDelayReason_value = map[string]int32{
 		"ERASURE_DELAY_REASON_UNSPECIFIED":      0,
@@ -109,6 +116,7 @@ var (
 		"ERASURE_DELAY_REASON_COMPACTION":       4,
 		"ERASURE_DELAY_REASON_CONFIRMATION":     5,
 		"ERASURE_DELAY_REASON_RESTORED_DISK":    6,
+		"ERASURE_DELAY_REASON_RECOVERY":         7,
 	}
 )
 
@@ -156,7 +164,9 @@ type Purge struct {
 	// A time by which it was erased. Only GetPurge sets it.
 	ErasedTimestamp uint64 `protobuf:"fixed64,9,opt,name=erased_timestamp,json=erasedTimestamp,proto3" json:"erased_timestamp,omitempty"`
 	// Why it is not erased yet.
-	Delays        []*ErasureDelay `protobuf:"bytes,10,rep,name=delays,proto3" json:"delays,omitempty"`
+	Delays []*ErasureDelay `protobuf:"bytes,10,rep,name=delays,proto3" json:"delays,omitempty"`
+	// Opaque. They identify the last recovery of each of the purge's shards before it committed.
+	RecoveryIds   []uint64 `protobuf:"fixed64,11,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +267,13 @@ func (x *Purge) GetErasedTimestamp() uint64 {
 func (x *Purge) GetDelays() []*ErasureDelay {
 	if x != nil {
 		return x.Delays
+	}
+	return nil
+}
+
+func (x *Purge) GetRecoveryIds() []uint64 {
+	if x != nil {
+		return x.RecoveryIds
 	}
 	return nil
 }
@@ -1743,7 +1760,7 @@ var File_api_tidemarkpb_purges_proto protoreflect.FileDescriptor
 
 const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\xed\x02\n" +
+	"\x1bapi/tidemarkpb/purges.proto\x12\vtidemark.v1\x1a\x17api/tidemarkpb/kv.proto\"\x90\x03\n" +
 	"\x05Purge\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1755,7 +1772,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\b \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10erased_timestamp\x18\t \x01(\x06R\x0ferasedTimestamp\x121\n" +
 	"\x06delays\x18\n" +
-	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\"\x99\x01\n" +
+	" \x03(\v2\x19.tidemark.v1.ErasureDelayR\x06delays\x12!\n" +
+	"\frecovery_ids\x18\v \x03(\x06R\vrecoveryIds\"\x99\x01\n" +
 	"\fErasureDelay\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.tidemark.v1.ErasureDelayReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
@@ -1858,12 +1876,13 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\ahold_id\x18\x04 \x01(\tR\x06holdId\x12%\n" +
 	"\x0ehold_timestamp\x18\x05 \x01(\x06R\rholdTimestamp\x12!\n" +
 	"\fhold_seconds\x18\x06 \x01(\rR\vholdSeconds\x12(\n" +
-	"\x05fence\x18\a \x01(\v2\x12.tidemark.v1.FenceR\x05fence*\\\n" +
+	"\x05fence\x18\a \x01(\v2\x12.tidemark.v1.FenceR\x05fence*v\n" +
 	"\n" +
 	"PurgeState\x12\x1b\n" +
 	"\x17PURGE_STATE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15PURGE_STATE_COMMITTED\x10\x01\x12\x16\n" +
-	"\x12PURGE_STATE_ERASED\x10\x02*\x9d\x02\n" +
+	"\x12PURGE_STATE_ERASED\x10\x02\x12\x18\n" +
+	"\x14PURGE_STATE_GIVEN_UP\x10\x03*\xc0\x02\n" +
 	"\x12ErasureDelayReason\x12$\n" +
 	" ERASURE_DELAY_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERASURE_DELAY_REASON_HISTORY\x10\x01\x12 \n" +
@@ -1871,7 +1890,8 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"%ERASURE_DELAY_REASON_UNREACHABLE_NODE\x10\x03\x12#\n" +
 	"\x1fERASURE_DELAY_REASON_COMPACTION\x10\x04\x12%\n" +
 	"!ERASURE_DELAY_REASON_CONFIRMATION\x10\x05\x12&\n" +
-	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x062\xc1\a\n" +
+	"\"ERASURE_DELAY_REASON_RESTORED_DISK\x10\x06\x12!\n" +
+	"\x1dERASURE_DELAY_REASON_RECOVERY\x10\a2\xc1\a\n" +
 	"\x06Purges\x12<\n" +
 	"\bGetPurge\x12\x1c.tidemark.v1.GetPurgeRequest\x1a\x12.tidemark.v1.Purge\x12M\n" +
 	"\n" +

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -256,6 +257,8 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 				", which is after the deadline of "+formatTime(record.ErasureDeadline))
 		case purge.State == pb.PurgeState_PURGE_STATE_ERASED:
 			printRow(writer, "State:", "erased from every disk by "+formatTime(record.ErasedTimestamp))
+		case purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP:
+			printRow(writer, "State:", "given up")
 		case client.NewTimestamp(time.Now()) > client.Timestamp(record.ErasureDeadline):
 			printRow(writer, "State:", "committed; erasure is overdue since "+formatTime(record.ErasureDeadline))
 		default:
@@ -277,6 +280,9 @@ func (app *app) printPurge(ctx context.Context, purge *pb.Purge, requiresEmpty b
 
 // findNewerRow returns a row of the purge's spans, or nil. By the rule, any such row is above the cutoff.
 func (app *app) findNewerRow(ctx context.Context, purge *pb.Purge) (*client.Row, error) {
+	if purge.State == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+		return nil, errors.New("the spans may also hold older rows")
+	}
 	cluster, err := app.dialClient(ctx)
 	if err != nil {
 		return nil, err
@@ -333,6 +339,9 @@ func (app *app) waitForErasure(ctx context.Context, request *pb.GetPurgeRequest)
 		var messages []string
 		for _, delay := range purge.GetDelays() {
 			messages = append(messages, delay.Message)
+		}
+		if purge.GetState() == pb.PurgeState_PURGE_STATE_GIVEN_UP {
+			return nil, newExitError(exitCheckFailed, "purge %s will not be reported erased: %s", purge.Id, strings.Join(messages, "; "))
 		}
 		if current := cmp.Or(strings.Join(messages, "; "), "the cluster is unavailable"); current != printed && ctx.Err() == nil {
 			printed = current

@@ -31,6 +31,8 @@ type commit struct {
 	job *job
 	// preparedGeneration is that of the home shard's span, whose keys got no Prepare.
 	preparedGeneration uint64
+	// recoveryIDs are those of the participants that have logged a command of a purge.
+	recoveryIDs []uint64
 	// refusal is why a participant refused its part for good, or nil.
 	refusal    *pb.Error
 	isAborted  bool
@@ -79,6 +81,9 @@ func (commit *commit) proposeOnShards(job *job, regions []keyspan.Span, buildCom
 		job.newKeyCall(key, buildRequest, func(response *coordinatorpb.ShardResponse) {
 			if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
 				coordinator.markUnavailable(key)
+			}
+			if response.Error == nil && len(commit.request.RangeDeletes) > 0 {
+				commit.recoveryIDs = pb.AddRecoveryID(commit.recoveryIDs, response.RecoveryId)
 			}
 			done(response)
 		}).start()
@@ -160,7 +165,7 @@ func (commit *commit) decide(highestPrepare hlc.Timestamp, failure *pb.Error) {
 	}
 	decide := &shardpb.Decide{
 		Id: commit.request.Id, Commit: failure == nil, HighestPrepareTimestamp: uint64(highestPrepare), DefersResolution: true,
-		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED,
+		IsSealed: failure.GetCode() == pb.ErrorCode_ERROR_CODE_SEALED, RecoveryIds: commit.recoveryIDs,
 	}
 	if residue := shard.ComputeCommitResidue(commit.request); decide.Commit && residue != 0 {
 		decide.CommitResidue, decide.Generation = residue, commit.preparedGeneration

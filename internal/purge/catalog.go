@@ -85,7 +85,9 @@ func (catalog *Catalog) scanReceipts(ctx context.Context, span keyspan.Span, pag
 				return
 			}
 			if purgeID := getPurgeID(row.Key); purgeID != purge.Id {
-				purge = &pb.Purge{Id: purgeID, Name: part.Name, Principal: part.Principal, Cutoff: part.Cutoff, CommitTimestamp: part.CommitTimestamp}
+				purge = &pb.Purge{
+					Id: purgeID, Name: part.Name, Principal: part.Principal, Cutoff: part.Cutoff, CommitTimestamp: part.CommitTimestamp, RecoveryIds: part.RecoveryIds,
+				}
 			}
 			purge.Spans, purge.ErasureDeadline = append(part.Spans, purge.Spans...), part.ErasureDeadline
 			if bytes.HasSuffix(row.Key, []byte("/0000")) && !yield(purge, nil) {

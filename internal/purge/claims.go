@@ -18,6 +18,8 @@ type nameState struct {
 	// claimVersion is the timestamp of the claim's row, or zero. A released name keeps its row, so no version repeats.
 	claimVersion uint64
 	receipt      *shardpb.Receipt
+	// isGivenUp is set if a recovery may have given up the receipt's purge. claim is then not nil.
+	isGivenUp bool
 }
 
 // deriveRequestID returns an ID with a client of its own, so that the caller's later requests do not
@@ -70,8 +72,12 @@ func (named *namedWrite) readName(done func()) {
 				return
 			}
 			named.service.FindReceipt(string(row.Value), func(receipt *shardpb.Receipt, failure *pb.Error) {
-				if named.receipt = receipt; !named.respondIfFailed(convertDirectoryFailure(failure)) {
+				switch named.receipt = receipt; {
+				case named.respondIfFailed(convertDirectoryFailure(failure)):
+				case receipt == nil:
 					done()
+				default:
+					named.checkReceipt(done)
 				}
 			})
 		})

@@ -27,6 +27,7 @@ type Progress struct {
 	cluster          watermark.Map
 	nodes            []nodeProgress
 	endedRegressions []*directorypb.EndedRegression
+	recoveredShards  recoveredShards
 }
 
 // nodeProgress describes a node that can hold rows.
@@ -58,6 +59,7 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		progress := &Progress{
 			Now: options.Clock.GetPhysicalTime(), cluster: evidence.Cluster.ToMap(),
 			history: service.GetRetention().History, holds: service.ListHolds(), endedRegressions: evidence.EndedRegressions,
+			recoveredShards: service.listRecoveredShards(),
 			defaultDeadline: cmp.Or(time.Duration(service.policy.GetFirstErasureDeadlineNanoseconds()), options.ErasureDeadline),
 		}
 		for _, node := range evidence.Nodes {
@@ -90,6 +92,12 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	purge.State = pb.PurgeState_PURGE_STATE_COMMITTED
 	addDelay := func(reason pb.ErasureDelayReason, nodeIDs []uint32, format string, arguments ...any) {
 		purge.Delays = append(purge.Delays, &pb.ErasureDelay{Reason: reason, NodeIds: nodeIDs, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if shard := progress.recoveredShards.findGivingUp(purge); shard != nil {
+		purge.State = pb.PurgeState_PURGE_STATE_GIVEN_UP
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY, nil,
+			"a recovery of shard %d may have given the purge up, so its rows may be readable; repeat it", shard.Id)
+		return
 	}
 	wasErased := coversPurge(progress.cluster, purge)
 	var unreachable, compacting []uint32

@@ -103,6 +103,8 @@ func (named *namedWrite) runAttempt() {
 				named.claimFreeName()
 			case named.ownsClaim():
 				named.sendWrite()
+			case named.isClaimGivenUp():
+				named.inheritClaim()
 			default:
 				named.takeOverClaim()
 			}
@@ -110,7 +112,7 @@ func (named *namedWrite) runAttempt() {
 	})
 }
 
-// answerFromName responds if the name belongs to another write, or has a receipt. It reports whether it did.
+// answerFromName responds if the name belongs to another write, or has a receipt that no recovery has given up. It reports whether it did.
 func (named *namedWrite) answerFromName() bool {
 	claim, receipt, proposed := named.claim, named.receipt, named.proposed
 	isSameSpan := func(left, right *pb.Span) bool { return left.GetKeySpan().Equal(right.GetKeySpan()) }
@@ -126,6 +128,8 @@ func (named *namedWrite) answerFromName() bool {
 		named.respondIfFailed(newInvalidError(
 			"the purge name %q already belongs to a run with the cutoff %q, but this one has %q; choose another name",
 			named.name, claim.CutoffArgument, proposed.CutoffArgument))
+	case named.isGivenUp:
+		return named.respondIfFailed(named.checkRepetition())
 	case receipt != nil:
 		commit, cutoff := hlc.Timestamp(receipt.CommitTimestamp), hlc.Timestamp(receipt.Cutoff)
 		result := shardpb.NewWriteResponse(shardpb.ConvertRequestID(receipt.Id), commit, cutoff)
@@ -219,13 +223,7 @@ func (named *namedWrite) takeOverClaim() {
 		switch code := result.GetError().GetCode(); {
 		case respondIfUnknown(failure), named.answerFromClaim(result):
 		case code == pb.ErrorCode_ERROR_CODE_ABORTED, isRecordedRefusal(code), isSameID(claim.Id, named.expiredID):
-			if !named.respondIfFailed(named.checkClaimedCutoff()) {
-				named.claimAndSend(&purgepb.Claim{
-					Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
-					CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, ClientId: named.proposed.ClientId,
-					IsInherited: claim.IsInherited || !named.isRetryOfClaim(),
-				})
-			}
+			named.inheritClaim()
 		default: // The home shard has evicted the result, so only a receipt can tell.
 			coordinator.WaitForReceipts(func(failure *pb.Error) {
 				if !respondIfUnknown(failure) {
@@ -235,6 +233,17 @@ func (named *namedWrite) takeOverClaim() {
 			})
 		}
 	})
+}
+
+// inheritClaim completes the claim's run, whose ID cannot commit any more or was given up.
+func (named *namedWrite) inheritClaim() {
+	if claim := named.claim; !named.respondIfFailed(named.checkClaimedCutoff()) {
+		named.claimAndSend(&purgepb.Claim{
+			Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
+			CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, ClientId: named.proposed.ClientId,
+			IsInherited: claim.IsInherited || named.isGivenUp || !named.isRetryOfClaim(),
+		})
+	}
 }
 
 func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
@@ -310,7 +319,7 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 		case named.answerFromName():
 		case named.claim != nil:
 			named.service.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
-				if !named.answerFromClaim(result) && !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
+				if (named.isClaimGivenUp() || !named.answerFromClaim(result)) && !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
 					done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
 				}
 			})

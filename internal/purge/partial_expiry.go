@@ -125,7 +125,30 @@ func (pass *expiryPass) makeDeletions() (deletions []*pb.Mutation) {
 	return deletions
 }
 
+// writeDeletions keeps each name, with its claim, that belongs to a receipt which stays: the rerun of a given-up purge has its own.
 func (pass *expiryPass) writeDeletions(deletions []*pb.Mutation, onStored func()) {
+	var nameKeys [][]byte
+	isDeleted := map[string]bool{}
+	for _, deletion := range deletions {
+		if isDeleted[string(deletion.Key)] = true; bytes.HasPrefix(deletion.Key, []byte(namePrefix)) {
+			nameKeys = append(nameKeys, deletion.Key)
+		}
+	}
+	pass.service.getRows(nameKeys, func(names []*pb.Row, failure *pb.Error) {
+		if failure != nil {
+			pass.done(false)
+			return
+		}
+		for _, name := range names {
+			if !isDeleted[receiptPrefix+string(name.Value)+"/0000"] {
+				isDeleted[string(name.Key)], isDeleted[claimPrefix+string(name.Key[len(namePrefix):])] = false, false
+			}
+		}
+		pass.storeDeletions(slices.DeleteFunc(deletions, func(deletion *pb.Mutation) bool { return !isDeleted[string(deletion.Key)] }), onStored)
+	})
+}
+
+func (pass *expiryPass) storeDeletions(deletions []*pb.Mutation, onStored func()) {
 	// Format version 1 could give two receipts one name.
 	slices.SortFunc(deletions, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
 	deletions = slices.CompactFunc(deletions, func(left, right *pb.Mutation) bool { return bytes.Equal(left.Key, right.Key) })

@@ -86,7 +86,7 @@ func makeReceiptRows(receipt *shardpb.Receipt) (rows []*pb.Mutation) {
 		suffix, hull := fmt.Sprintf("%s/%04d", purgeID, number), getHull(parts[number])
 		part := &shardpb.Receipt{
 			Id: receipt.Id, Spans: parts[number], Cutoff: receipt.Cutoff, CommitTimestamp: receipt.CommitTimestamp, Name: receipt.Name, Principal: receipt.Principal,
-			ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal,
+			ErasureDeadline: receipt.ErasureDeadline, Seal: receipt.Seal, RecoveryIds: receipt.RecoveryIds,
 		}
 		rows = append(rows,
 			&pb.Mutation{Key: fmt.Appendf(nil, "%s%x/%s", spanPrefix, getCoveringPrefix(hull), suffix), Value: mustMarshal(pb.NewSpan(hull))},

@@ -184,6 +184,8 @@ func summarizeDelay(delay *pb.ErasureDelay) string {
 		return formatNodes(delay.NodeIds)
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION:
 		return "compaction"
+	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_RECOVERY:
+		return "a repetition, because a recovery may have given it up"
 	case pb.ErasureDelayReason_ERASURE_DELAY_REASON_RESTORED_DISK:
 		return "the restored disk of " + formatNodes(delay.NodeIds) + ", on which erased rows have reappeared"
 	}

@@ -72,7 +72,7 @@ func (machine *Machine) Apply(entries []raft.Entry, needsResults bool) (Outcome,
 			err = machine.advancePosition(entry, header)
 		}
 		if err == nil {
-			err = machine.applyCommands(header, commands, results, &outcome)
+			err = machine.applyCommands(header, commands, timestamp, results, &outcome)
 		}
 		if errors.Is(err, ErrSplitNeedsSpace) {
 			machine.state.AppliedIndex, machine.state.AppliedTerm, machine.state.HighestTimestamp = index, term, timestamp
@@ -103,8 +103,8 @@ func (machine *Machine) advancePosition(entry raft.Entry, header EntryHeader) er
 	return nil
 }
 
-// applyCommands fills results unless it is nil.
-func (machine *Machine) applyCommands(header EntryHeader, commands []byte, results []Result, outcome *Outcome) error {
+// applyCommands fills results unless it is nil. previous is the highest timestamp before the entry.
+func (machine *Machine) applyCommands(header EntryHeader, commands []byte, previous hlc.Timestamp, results []Result, outcome *Outcome) error {
 	var decoder *commandDecoder
 	for index := range header.CommandCount {
 		if index%maxPrefetchedCommandCount == 0 {
@@ -126,7 +126,7 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, resul
 				err = fmt.Errorf("%T contradicts the entry's flags", command.Kind)
 			}
 			if err == nil {
-				err = machine.applyCommand(command, timestamp, &result, outcome)
+				err = machine.applyCommand(command, previous, timestamp, &result, outcome)
 			}
 			if err != nil {
 				return fmt.Errorf("command %d: %w", index, err)
@@ -143,7 +143,7 @@ func (machine *Machine) applyCommands(header EntryHeader, commands []byte, resul
 	return nil
 }
 
-func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Timestamp, result *Result, outcome *Outcome) (err error) {
+func (machine *Machine) applyCommand(command *shardpb.Command, previous, timestamp hlc.Timestamp, result *Result, outcome *Outcome) (err error) {
 	if referenced := getReferencedTimestamp(command); timestamp <= referenced {
 		return fmt.Errorf("%T has timestamp %d, expected one above %d", command.Kind, timestamp, referenced)
 	}
@@ -187,7 +187,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, timestamp hlc.Tim
 	case *shardpb.Command_Rejoin:
 		machine.state.Rejoins = machine.state.Rejoins.Add(kind.Rejoin, timestamp)
 		if kind.Rejoin.GetEpoch() != 0 {
-			machine.state.beginEpoch(kind.Rejoin, timestamp)
+			machine.state.beginEpoch(kind.Rejoin, previous, timestamp)
 		}
 	default:
 		err = errors.New("the command is of a kind that needs a newer binary")

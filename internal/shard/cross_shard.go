@@ -104,8 +104,11 @@ func (machine *Machine) applyDecide(decide *shardpb.Decide, timestamp hlc.Timest
 		}
 		if pending.Error == nil {
 			pending.CommitTimestamp = uint64(timestamp)
+			if len(pending.Request.RangeDeletes) > 0 {
+				pending.RecoveryIds = pb.AddRecoveryID(decide.RecoveryIds, machine.state.Descriptor.GetLastRecoveryID())
+			}
 			if !pending.DefersResolution {
-				machine.addReceipt(pending.Request, timestamp, 0)
+				machine.addReceipt(pending.Request, timestamp, 0, pending.RecoveryIds)
 			}
 		}
 		machine.ownRecords()
@@ -185,7 +188,7 @@ func (machine *Machine) applyFinish(finish *shardpb.Finish, timestamp hlc.Timest
 		stored = storedResult{code: pending.Error.Code, timestamp: hlc.Timestamp(pending.Error.Timestamp)}
 	} else if pending.DefersResolution {
 		machine.applyResolve(pending.NewResolve())
-		machine.addReceipt(pending.Request, stored.timestamp, timestamp)
+		machine.addReceipt(pending.Request, stored.timestamp, timestamp, pending.RecoveryIds)
 	}
 	stored.fingerprint = ComputeFingerprint(pending.Request)
 	machine.results.storeResult(machine.results.observeRequest(id, 0), id, stored)

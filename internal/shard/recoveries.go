@@ -13,20 +13,36 @@ import (
 const skippedSequenceCount = 1 << 16
 
 // beginEpoch skips the generations and the replica IDs that the entries given up by a recovery may have used.
-func (state *State) beginEpoch(rejoin *shardpb.Rejoin, timestamp hlc.Timestamp) {
+// previous is the highest timestamp of the entries that it keeps.
+func (state *State) beginEpoch(rejoin *shardpb.Rejoin, previous, timestamp hlc.Timestamp) {
 	descriptor := state.makeNextDescriptor()
 	descriptor.Generation = max(descriptor.Generation, identity.Epoch(rejoin.Epoch).GetFirstNumber())
 	descriptor.NextReplicaSequence += skippedSequenceCount
 	lineage, _ := descriptor.MergeReplacements(rejoin.Replacements)
-	descriptor.Lineage = append(lineage, &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start})
+	recovery := &pb.ShardRecovery{Epoch: rejoin.Epoch, ShardStart: descriptor.Start}
+	descriptor.Lineage = append(lineage, recovery)
 	state.Descriptor = descriptor
 	firstIndex := state.AppliedIndex
-	if !rejoin.IsFirstEntry {
+	if rejoin.IsFirstEntry {
+		recovery.KeptThrough = state.findKeptTimestamp(previous)
+	} else {
 		firstIndex--
 	}
 	state.Recoveries = append(slices.Clip(state.Recoveries), &shardpb.Recovery{
 		Epoch: rejoin.Epoch, Timestamp: uint64(timestamp), FirstIndex: firstIndex, PreviousTerm: rejoin.PreviousTerm,
 	})
+}
+
+// findKeptTimestamp returns ShardRecovery.kept_through for a log that ends at previous. The Resolve of a
+// prepared purge may be among the given-up entries, and its home shard would then not send it again.
+func (state *State) findKeptTimestamp(previous hlc.Timestamp) uint64 {
+	kept := max(uint64(previous), 1)
+	for _, prepared := range state.Prepared {
+		if len(prepared.Part.RangeDeletes) > 0 {
+			kept = min(kept, prepared.Timestamp)
+		}
+	}
+	return kept
 }
 
 // FindRecovery returns the recovery that ended epoch, or nil.

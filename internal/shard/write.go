@@ -89,7 +89,7 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 			return nil
 		}
 		machine.installWrite(request, timestamp, tombstone.RequestID{})
-		machine.addReceipt(request, timestamp, 0)
+		machine.addReceipt(request, timestamp, 0, pb.AddRecoveryID(nil, machine.state.Descriptor.GetLastRecoveryID()))
 	}
 	if stored.code != pb.ErrorCode_ERROR_CODE_CONFLICT {
 		stored.fingerprint = ComputeFingerprint(request)
@@ -183,11 +183,11 @@ func (machine *Machine) insertTombstones() {
 
 // addReceipt records a committed write if it is a purge of user data. It appends past the length of
 // every published State, so those do not change.
-func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.Timestamp) {
+func (machine *Machine) addReceipt(request *pb.WriteRequest, commit, finish hlc.Timestamp, recoveryIDs []uint64) {
 	if len(request.RangeDeletes) > 0 && machine.state.Descriptor.GetShardID() != identity.DirectoryShardID {
 		machine.state.Receipts = append(machine.state.Receipts, &shardpb.Receipt{
 			Id: request.Id, Spans: request.RangeDeletes, Cutoff: uint64(shardpb.GetCommittedCutoff(request, commit)), CommitTimestamp: uint64(commit),
-			Seal: request.Purge.GetSeal(),
+			Seal: request.Purge.GetSeal(), RecoveryIds: recoveryIDs,
 			Name: request.Purge.GetName(), Principal: request.Purge.GetPrincipal(), ErasureDeadline: uint64(machine.state.getErasureDeadline(commit)), FinishTimestamp: uint64(finish),
 		})
 	}

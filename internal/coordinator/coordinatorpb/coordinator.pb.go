@@ -452,11 +452,13 @@ type ShardResponse struct {
 	// The operation covered [key, covered_end). Empty means no bound.
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
-	IsInProgress  bool                             `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
-	VoterReport   *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
-	Seals         []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
-	Versions      *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
-	HasVersion    bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	IsInProgress bool                             `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	VoterReport  *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	Seals        []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
+	Versions     *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
+	HasVersion   bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	// For a command: the ID of the shard's last recovery, or zero.
+	RecoveryId    uint64 `protobuf:"fixed64,70,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *ShardResponse) GetHasVersion() bool {
 		return x.HasVersion
 	}
 	return false
+}
+
+func (x *ShardResponse) GetRecoveryId() uint64 {
+	if x != nil {
+		return x.RecoveryId
+	}
+	return 0
 }
 
 type CommittedWrite struct {
@@ -818,7 +827,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xc9\x03\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xea\x03\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -831,7 +840,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
-	"hasVersion\"c\n" +
+	"hasVersion\x12\x1f\n" +
+	"\vrecovery_id\x18F \x01(\x06R\n" +
+	"recoveryId\"c\n" +
 	"\x0eCommittedWrite\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x06R\x0fcommitTimestamp\"z\n" +

@@ -449,7 +449,9 @@ type Decide struct {
 	CommitResidue uint32 `protobuf:"varint,16,opt,name=commit_residue,json=commitResidue,proto3" json:"commit_residue,omitempty"`
 	// For a commit: if not zero, the generation that the shard had when the write was prepared. With another
 	// one, the command decides nothing, because a split may have added a participant.
-	Generation    uint64 `protobuf:"varint,17,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,17,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For the commit of a purge: the last recovery of each participant that had one when it logged the Prepare.
+	RecoveryIds   []uint64 `protobuf:"fixed64,18,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *Decide) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Decide) GetRecoveryIds() []uint64 {
+	if x != nil {
+		return x.RecoveryIds
+	}
+	return nil
 }
 
 // Order raises a participant's timestamp above the commit timestamp of a write. No part of the write
@@ -1592,8 +1601,10 @@ type PendingWrite struct {
 	Error *tidemarkpb.Error `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	// That of the Decide.
 	DefersResolution bool `protobuf:"varint,5,opt,name=defers_resolution,json=defersResolution,proto3" json:"defers_resolution,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of the Decide, and that of the home shard at that time.
+	RecoveryIds   []uint64 `protobuf:"fixed64,18,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PendingWrite) Reset() {
@@ -1659,6 +1670,13 @@ func (x *PendingWrite) GetDefersResolution() bool {
 		return x.DefersResolution
 	}
 	return false
+}
+
+func (x *PendingWrite) GetRecoveryIds() []uint64 {
+	if x != nil {
+		return x.RecoveryIds
+	}
+	return nil
 }
 
 // PreparedWrite is the unresolved part of a cross-shard write that lies in one shard.
@@ -1764,7 +1782,9 @@ type Receipt struct {
 	// The timestamp of the Finish that added the receipt, if one did. The directory does not store it.
 	FinishTimestamp uint64 `protobuf:"fixed64,10,opt,name=finish_timestamp,json=finishTimestamp,proto3" json:"finish_timestamp,omitempty"`
 	// That of PurgeOptions.
-	Seal          bool `protobuf:"varint,12,opt,name=seal,proto3" json:"seal,omitempty"`
+	Seal bool `protobuf:"varint,12,opt,name=seal,proto3" json:"seal,omitempty"`
+	// The last recovery of each of the purge's shards before it committed.
+	RecoveryIds   []uint64 `protobuf:"fixed64,18,rep,packed,name=recovery_ids,json=recoveryIds,proto3" json:"recovery_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,6 +1880,13 @@ func (x *Receipt) GetSeal() bool {
 		return x.Seal
 	}
 	return false
+}
+
+func (x *Receipt) GetRecoveryIds() []uint64 {
+	if x != nil {
+		return x.RecoveryIds
+	}
+	return nil
 }
 
 // Metadata is the part of a checkpoint that is neither a table nor a tombstone.
@@ -2540,7 +2567,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12+\n" +
 	"\x11pending_timestamp\x18\x05 \x01(\x06R\x10pendingTimestamp\x127\n" +
 	"\x18conflicts_with_reused_id\x18\x06 \x01(\bR\x15conflictsWithReusedId\x12%\n" +
-	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\x95\x02\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xb8\x02\n" +
 	"\x06Decide\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12:\n" +
@@ -2550,7 +2577,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x11 \x01(\x04R\n" +
-	"generation\"{\n" +
+	"generation\x12!\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"{\n" +
 	"\x05Order\x124\n" +
 	"\aresolve\x18\x01 \x01(\v2\x1a.tidemark.shard.v1.ResolveR\aresolve\x12<\n" +
 	"\x10participant_span\x18\x02 \x01(\v2\x11.tidemark.v1.SpanR\x0fparticipantSpan\"\x80\x01\n" +
@@ -2629,20 +2657,21 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x129\n" +
-	"\arejoins\x18\x02 \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\xe3\x01\n" +
+	"\arejoins\x18\x02 \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"\x86\x02\n" +
 	"\fPendingWrite\x123\n" +
 	"\arequest\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\arequest\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x03 \x01(\x06R\x0fcommitTimestamp\x12(\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12+\n" +
-	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\"\x84\x02\n" +
+	"\x11defers_resolution\x18\x05 \x01(\bR\x10defersResolution\x12!\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\x84\x02\n" +
 	"\rPreparedWrite\x12-\n" +
 	"\x04part\x18\x01 \x01(\v2\x19.tidemark.v1.WriteRequestR\x04part\x12\x19\n" +
 	"\bhome_key\x18\x02 \x01(\fR\ahomeKey\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11pending_timestamp\x18\x04 \x01(\x06R\x10pendingTimestamp\x127\n" +
 	"\x18conflicts_with_reused_id\x18\x05 \x01(\bR\x15conflictsWithReusedId\x12%\n" +
-	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xb9\x02\n" +
+	"\x0ecommit_residue\x18\x10 \x01(\rR\rcommitResidue\"\xdc\x02\n" +
 	"\aReceipt\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12'\n" +
 	"\x05spans\x18\x02 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x16\n" +
@@ -2653,7 +2682,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10erasure_deadline\x18\a \x01(\x06R\x0ferasureDeadline\x12)\n" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
-	"\x04seal\x18\f \x01(\bR\x04seal\"\x9a\t\n" +
+	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\x9a\t\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +

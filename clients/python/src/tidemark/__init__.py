@@ -20,11 +20,12 @@ from tidemark._errors import (
     UnavailableError,
 )
 from tidemark._types import Key, MultiGetResult, Page, Row, Span, Usage, WriteResult
-from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, Purge
+from tidemark.proto.purges_pb2 import PURGE_STATE_COMMITTED, PURGE_STATE_ERASED, PURGE_STATE_GIVEN_UP, Purge
 
 __all__ = [
     "PURGE_STATE_COMMITTED",
     "PURGE_STATE_ERASED",
+    "PURGE_STATE_GIVEN_UP",
     "Batch",
     "BelowGCThresholdError",
     "Client",

@@ -20,6 +20,7 @@ from tidemark._errors import (
     InvalidArgumentError,
     OutcomeUnknownError,
     OverloadedError,
+    PreconditionFailedError,
     TidemarkError,
     UnavailableError,
     UnfinishedChangeError,
@@ -303,6 +304,8 @@ class Client:
                 purge = self._connection.call_method("Purges/GetPurge", request, purges_pb2.Purge, Retry(min(self._timeout, remaining)))
                 if purge.state == purges_pb2.PURGE_STATE_ERASED:
                     return purge
+                if purge.state == purges_pb2.PURGE_STATE_GIVEN_UP:
+                    raise PreconditionFailedError(f"a recovery may have given up purge {purge_id}; repeat it")
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 

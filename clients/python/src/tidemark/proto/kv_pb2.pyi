@@ -423,14 +423,16 @@ class ShardDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ...) -> None: ...
 
 class ShardRecovery(_message.Message):
-    __slots__ = ("epoch", "shard_start", "replaced_epochs")
+    __slots__ = ("epoch", "shard_start", "replaced_epochs", "kept_through")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SHARD_START_FIELD_NUMBER: _ClassVar[int]
     REPLACED_EPOCHS_FIELD_NUMBER: _ClassVar[int]
+    KEPT_THROUGH_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     shard_start: bytes
     replaced_epochs: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ..., replaced_epochs: _Optional[_Iterable[int]] = ...) -> None: ...
+    kept_through: int
+    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., kept_through: _Optional[int] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("shard", "leader_node_id", "term")

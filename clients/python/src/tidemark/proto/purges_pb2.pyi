@@ -12,6 +12,7 @@ class PurgeState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     PURGE_STATE_UNSPECIFIED: _ClassVar[PurgeState]
     PURGE_STATE_COMMITTED: _ClassVar[PurgeState]
     PURGE_STATE_ERASED: _ClassVar[PurgeState]
+    PURGE_STATE_GIVEN_UP: _ClassVar[PurgeState]
 
 class ErasureDelayReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -22,9 +23,11 @@ class ErasureDelayReason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERASURE_DELAY_REASON_COMPACTION: _ClassVar[ErasureDelayReason]
     ERASURE_DELAY_REASON_CONFIRMATION: _ClassVar[ErasureDelayReason]
     ERASURE_DELAY_REASON_RESTORED_DISK: _ClassVar[ErasureDelayReason]
+    ERASURE_DELAY_REASON_RECOVERY: _ClassVar[ErasureDelayReason]
 PURGE_STATE_UNSPECIFIED: PurgeState
 PURGE_STATE_COMMITTED: PurgeState
 PURGE_STATE_ERASED: PurgeState
+PURGE_STATE_GIVEN_UP: PurgeState
 ERASURE_DELAY_REASON_UNSPECIFIED: ErasureDelayReason
 ERASURE_DELAY_REASON_HISTORY: ErasureDelayReason
 ERASURE_DELAY_REASON_GC_HOLD: ErasureDelayReason
@@ -32,9 +35,10 @@ ERASURE_DELAY_REASON_UNREACHABLE_NODE: ErasureDelayReason
 ERASURE_DELAY_REASON_COMPACTION: ErasureDelayReason
 ERASURE_DELAY_REASON_CONFIRMATION: ErasureDelayReason
 ERASURE_DELAY_REASON_RESTORED_DISK: ErasureDelayReason
+ERASURE_DELAY_REASON_RECOVERY: ErasureDelayReason
 
 class Purge(_message.Message):
-    __slots__ = ("id", "name", "principal", "spans", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays")
+    __slots__ = ("id", "name", "principal", "spans", "cutoff", "commit_timestamp", "state", "erasure_deadline", "erased_timestamp", "delays", "recovery_ids")
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     PRINCIPAL_FIELD_NUMBER: _ClassVar[int]
@@ -45,6 +49,7 @@ class Purge(_message.Message):
     ERASURE_DEADLINE_FIELD_NUMBER: _ClassVar[int]
     ERASED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DELAYS_FIELD_NUMBER: _ClassVar[int]
+    RECOVERY_IDS_FIELD_NUMBER: _ClassVar[int]
     id: str
     name: str
     principal: str
@@ -55,7 +60,8 @@ class Purge(_message.Message):
     erasure_deadline: int
     erased_timestamp: int
     delays: _containers.RepeatedCompositeFieldContainer[ErasureDelay]
-    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ...) -> None: ...
+    recovery_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, id: _Optional[str] = ..., name: _Optional[str] = ..., principal: _Optional[str] = ..., spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., commit_timestamp: _Optional[int] = ..., state: _Optional[_Union[PurgeState, str]] = ..., erasure_deadline: _Optional[int] = ..., erased_timestamp: _Optional[int] = ..., delays: _Optional[_Iterable[_Union[ErasureDelay, _Mapping]]] = ..., recovery_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class ErasureDelay(_message.Message):
     __slots__ = ("reason", "message", "node_ids", "hold_name")

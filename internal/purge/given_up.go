@@ -1,0 +1,68 @@
+package purge
+
+import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
+)
+
+// An operator's recovery of a data shard can give up a purge whose receipt the directory keeps.
+
+// recoveredShards holds the descriptors that have a lineage.
+type recoveredShards []*pb.ShardDescriptor
+
+func (service *Service) listRecoveredShards() (shards recoveredShards) {
+	for _, route := range service.options.Routes.List(keyspan.Span{}) {
+		if len(route.GetShard().GetLineage()) > 0 {
+			shards = append(shards, route.Shard)
+		}
+	}
+	return shards
+}
+
+// findGivingUp returns a shard that may have given up purge, or nil.
+func (shards recoveredShards) findGivingUp(purge *pb.Purge) *pb.ShardDescriptor {
+	for _, shard := range shards {
+		if shard.MayHaveGivenUp(purge) {
+			return shard
+		}
+	}
+	return nil
+}
+
+// checkReceipt sets isGivenUp for the receipt of an earlier run and calls done, or responds with a failure.
+func (named *namedWrite) checkReceipt(done func()) {
+	receipt := named.receipt
+	if isSameID(receipt.Id, named.proposed.Id) {
+		done()
+		return
+	}
+	named.service.options.Coordinator.RefreshRoutes(receipt.Spans, func(failure *pb.Error) {
+		if failure != nil {
+			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the purge named %q has run, but one of its shards cannot confirm that it is still applied: %s", named.name, failure.Message))
+			return
+		}
+		purge := &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp, RecoveryIds: receipt.RecoveryIds}
+		named.isGivenUp = named.service.listRecoveredShards().findGivingUp(purge) != nil
+		if named.isGivenUp && named.claim == nil {
+			named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
+		}
+		done()
+	})
+}
+
+// isClaimGivenUp reports whether the claim is that of a given-up run, whose result on the home shard proves nothing.
+func (named *namedWrite) isClaimGivenUp() bool {
+	return named.isGivenUp && isSameID(named.claim.Id, named.receipt.Id)
+}
+
+// checkRepetition refuses to repeat a given-up run if that could change a shard that has kept it. Only a range delete with
+// the same cutoff cannot.
+func (named *namedWrite) checkRepetition() *pb.Error {
+	if write := named.write; len(write.Mutations) == 0 && write.Precondition == nil && !write.Purge.Seal {
+		return nil
+	}
+	return newInvalidError("a recovery may have given up the purge named %q, wholly or in part. It had the cutoff %d, and a seal, puts, "+
+		"point deletes or a precondition, which a rerun never applies twice; check its keys, and repeat it under another name", named.name, named.receipt.Cutoff)
+}
