@@ -13,8 +13,8 @@ than its commit.
 **Fix:** Such receipts already have early rows. Expiry reads those above the watermark, and lowers its cutoff below their receipts. The removal
 of single receipts then takes the erased ones that this spares. Writing the rows above the commit timestamp was rejected: the directory refuses
 a timestamp that is far ahead, so publication would stall. Receipts of 0.1.0 have no early rows, so expiry also reads
-the receipts of the 10 minutes above the watermark; only one whose shard was further ahead escapes that.
+those, up to `purge-unchecked-through`, and the receipts of the 10 minutes above the watermark for their claims. A first version read only the latter, and missed a shard that was further ahead.
 
-**Test:** `TestHoldKeepsAReceiptThatIsAheadOfTheDirectory` in `internal/simulation`.
+**Test:** `TestHoldKeepsAReceiptThatIsAheadOfTheDirectory` and `TestHoldKeepsAReceiptOfFormatVersion1ThatIsFarAhead` in `internal/simulation`.
 
-**Cost:** One read of the early rows and their receipts for each expired mark; not measured.
+**Cost:** One read of the early rows and their receipts for each expired mark, and of the receipts of 0.1.0 until they have expired; not measured.

@@ -5,14 +5,14 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // findExpiryCutoff calls done with the highest timestamp, up to watermark, that is below the rows of every receipt
 // that committed above watermark. A receipt's rows are below its commit timestamp only if it has an early row, except
-// that earlier releases left a claim at the time of its first write, at most a request's lifetime before the commit.
+// that earlier releases left a claim at the time of its first write, at most a request's lifetime before the commit,
+// and that the receipts through uncheckedThroughKey have no early rows.
 func (service *Service) findExpiryCutoff(watermark hlc.Timestamp, done func(hlc.Timestamp, *pb.Error)) {
 	getPartKey := func(early *pb.Row) []byte { return append([]byte(receiptPrefix), early.Key[len(earlyPrefix):]...) }
 	getClaimKey := func(part *pb.Row) []byte {
@@ -24,15 +24,22 @@ func (service *Service) findExpiryCutoff(watermark hlc.Timestamp, done func(hlc.
 	}
 	const earlyPageLength = pb.MaxValueBytes / maxPartBytes // The parts of one page fit in a multi-get.
 	earlyRows := &pb.ScanRequest{Span: pb.NewSpan(makeSpanAfter(earlyPrefix, watermark)), Limit: earlyPageLength}
-	nextReceipts := &pb.ScanRequest{Span: pb.NewSpan(keyspan.Span{
-		Start: makeSpanAfter(receiptPrefix, watermark).Start, End: makeSpanAfter(receiptPrefix, watermark.Add(shard.RequestLifetime)).Start,
-	})}
-	service.lowerCutoff(watermark, earlyRows, getPartKey, func(cutoff hlc.Timestamp, failure *pb.Error) {
+	service.getRows([][]byte{[]byte(uncheckedThroughKey)}, func(markers []*pb.Row, failure *pb.Error) {
 		if failure != nil {
 			done(0, failure)
-		} else {
-			service.lowerCutoff(cutoff, nextReceipts, getClaimKey, done)
+			return
 		}
+		nextReceipts := makeSpanAfter(receiptPrefix, watermark)
+		if len(markers) > 0 { // Otherwise every receipt is unchecked.
+			nextReceipts.End = makeSpanAfter(receiptPrefix, max(watermark.Add(shard.RequestLifetime), parseTimestamp(markers[0].Value))).Start
+		}
+		service.lowerCutoff(watermark, earlyRows, getPartKey, func(cutoff hlc.Timestamp, failure *pb.Error) {
+			if failure != nil {
+				done(0, failure)
+			} else {
+				service.lowerCutoff(cutoff, &pb.ScanRequest{Span: pb.NewSpan(nextReceipts)}, getClaimKey, done)
+			}
+		})
 	})
 }
 

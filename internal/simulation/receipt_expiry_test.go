@@ -88,6 +88,35 @@ func TestHoldKeepsAReceiptThatIsAheadOfTheDirectory(t *testing.T) {
 	})
 }
 
+// Release 0.1.0 wrote no early rows.
+func TestHoldKeepsAReceiptOfFormatVersion1ThatIsFarAhead(t *testing.T) {
+	for name, hasLaterPurge := range map[string]bool{"last purge": false, "later purge": true} {
+		t.Run(name, func(t *testing.T) {
+			runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
+				cutoff := scenario.servePut(gateway, 1)
+				receipt := &shardpb.Receipt{
+					Id: &pb.RequestId{ClientId: 1, Sequence: 1}, Name: "job", Spans: scenario.makePurge("", 1).RangeDeletes,
+					Cutoff: cutoff, CommitTimestamp: cutoff + uint64(time.Hour),
+				}
+				encoded, err := receipt.MarshalVT()
+				require.NoError(t, err)
+				_, err = scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{
+					{Key: []byte("purge/receipt/" + receipt.GetPurgeID() + "/0000"), Value: encoded},
+					{Key: []byte("purge/name/job"), Value: []byte(receipt.GetPurgeID())},
+				}}})
+				require.NoError(t, err)
+				if hasLaterPurge {
+					require.Nil(t, scenario.serveWrite(gateway, scenario.makePurge("", 2)).Error)
+				}
+				scenario.runFor(time.Second)
+				require.Equal(t, hasLaterPurge, scenario.getDirectoryRow(gateway, "purge-unchecked-through") != nil)
+				scenario.expireReceiptsUnderHold(gateway, scenario.servePut(gateway, 1), func() {})
+				require.NotNil(t, scenario.getDirectoryRow(gateway, "purge/name/job"))
+			})
+		})
+	}
+}
+
 // Earlier releases did not write a claim again with its receipt.
 func TestHoldKeepsAClaimThatIsOlderThanItsReceipt(t *testing.T) {
 	runShortHistoryScenario(t, func(scenario *scenario, gateway *machine) {
