@@ -64,6 +64,23 @@ func TestDeadNodeThatNeverHeldAReplicaDelaysNoErasure(t *testing.T) {
 	})
 }
 
+func TestShardBoundKeepsNoKeyOfAnErasedRow(t *testing.T) {
+	runScenario(t, shortenHistory, func(scenario *scenario) {
+		prefix, leader := append(makeKey(1), "/customer-name/"...), scenario.listVoters()[0]
+		for suffix := range byte(4) {
+			put := &pb.Mutation{Key: append(bytes.Clone(prefix), suffix), Value: []byte("value")}
+			require.Nil(scenario.t, scenario.serveWrite(leader, &pb.WriteRequest{Mutations: []*pb.Mutation{put}}).Error)
+		}
+		require.Nil(scenario.t, scenario.waitForCall(func(done func(*pb.Error)) {
+			leader.process.Post(func() {
+				leader.node.Store.FindSplitKey(firstShard, func(key []byte) { leader.node.Directory.SplitShard(key, done) })
+			})
+		}))
+		scenario.requireErasure(scenario.purgeKeys(1, 2))
+		assert.Zero(knownbug.ExpectFailure(scenario.t, "split-key-outlives-erasure"), leader.countValue(prefix[len(prefix)-len(marker{}):]))
+	})
+}
+
 func TestErasureMeetsItsDeadlineAfterAnOutageThatEndsBeforeIt(t *testing.T) {
 	configure := func(parameters *parameters) {
 		shortenHistory(parameters)
