@@ -323,7 +323,9 @@ type ReplicaStatus struct {
 	// Changes when the replica starts, and when it votes in a recovery election.
 	Incarnation uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Why the replica, which is the leader, would refuse a put now. Normally empty.
-	PutRefusal    string `protobuf:"bytes,11,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
+	PutRefusal string `protobuf:"bytes,11,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
+	// Why no quorum can rely on the replica: "disk full" or "disk stalled". Normally empty.
+	DiskFault     string `protobuf:"bytes,12,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +437,13 @@ func (x *ReplicaStatus) GetPutRefusal() string {
 	return ""
 }
 
+func (x *ReplicaStatus) GetDiskFault() string {
+	if x != nil {
+		return x.DiskFault
+	}
+	return ""
+}
+
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If unset, only the shards that have a problem are listed.
@@ -491,7 +500,7 @@ func (x *GetClusterStatusRequest) GetIncludeCounters() bool {
 type ClusterStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Every key is in a shard that has a leader and a quorum.
+	// Every key is in a shard that has a leader, and a quorum with working disks.
 	IsAvailable bool `protobuf:"varint,2,opt,name=is_available,json=isAvailable,proto3" json:"is_available,omitempty"`
 	// How many more nodes can fail, whichever they are, before a shard or the directory loses its quorum.
 	ToleratedFailureCount uint32 `protobuf:"varint,3,opt,name=tolerated_failure_count,json=toleratedFailureCount,proto3" json:"tolerated_failure_count,omitempty"`
@@ -1812,7 +1821,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\x95\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb4\x03\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1828,7 +1837,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\vincarnation\x18\n" +
 	" \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vput_refusal\x18\v \x01(\tR\n" +
-	"putRefusal\"z\n" +
+	"putRefusal\x12\x1d\n" +
+	"\n" +
+	"disk_fault\x18\f \x01(\tR\tdiskFault\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
 	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xaa\x04\n" +

@@ -116,7 +116,7 @@ func (directory *Directory) checkQuorums(summaries map[identity.NodeID]*director
 		})
 		if !hasQuorum && descriptor.FindReplica(directory.options.NodeID).IsVoter() {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED,
-				"without node %d, shard %d has no quorum; its other voters that are down, draining or catching up: %v",
+				"without node %d, shard %d has no quorum; its other voters that are on a full or stalled disk, down, draining or catching up: %v",
 				directory.options.NodeID, descriptor.Id, missingNodes)
 		}
 	}

@@ -40,7 +40,11 @@ func (directory *Directory) checkMissingReplicas() error {
 	return nil
 }
 
+// listVerifiedReplicas returns the replicas on which the drain of another node may rely.
 func (directory *Directory) listVerifiedReplicas(replicas []store.ReplicaInfo) (verified []*directorypb.VerifiedReplica) {
+	if directory.options.Store.GetDiskFault() != "" {
+		return nil
+	}
 	for _, replica := range replicas {
 		if replica.IsVerified {
 			own := replica.Descriptor.FindReplica(directory.options.NodeID)

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory"
+	"github.com/wilvane/tidemark/internal/env"
 )
 
 func TestNodeThatLacksAReplicaIsNotReadyAndNoDrainCountsIt(t *testing.T) {
@@ -39,4 +40,37 @@ func TestNodeThatLacksAReplicaIsNotReadyAndNoDrainCountsIt(t *testing.T) {
 	cluster.waitUntilSettled()
 	require.NoError(t, emptied.Directory.CheckReadiness())
 	require.Nil(t, drain())
+}
+
+func TestNoDrainCountsAFullOrStalledDisk(t *testing.T) {
+	for fault, setFault := range map[string]func(target *testNode, hasFault bool){
+		"disk stalled": func(target *testNode, hasFault bool) { target.process.SetStalled(env.TaskLog, hasFault) },
+		"disk full": func(target *testNode, hasFault bool) {
+			const capacityBytes = 1 << 30
+			target.disk.SetCapacity(capacityBytes)
+			if usage, err := target.disk.GetDiskUsage("data"); assert.NoError(t, err) && hasFault {
+				target.disk.SetCapacity(int64(capacityBytes - usage.AvailableBytes))
+			}
+		},
+	} {
+		t.Run(fault, func(t *testing.T) {
+			cluster := newTestCluster(t, 5, directory.Tuning{DisableBalancing: true})
+			cluster.waitUntilSettled()
+			drained, faulty := cluster.nodes[2], cluster.nodes[3]
+			drain := func() *pb.Error {
+				return cluster.run(drained, func(via *directory.Directory, done func(*pb.Error)) { via.Drain(false, done) })
+			}
+			cluster.killNodes(cluster.nodes[4])
+			setFault(faulty, true)
+			if fault == "disk stalled" {
+				cluster.writeLargeRows(1)
+			}
+			cluster.world.RunFor(3 * time.Second)
+			assert.Equal(t, fault, faulty.Store.GetDiskFault())
+			assert.Contains(t, drain().GetMessage(), "has no quorum")
+			setFault(faulty, false)
+			cluster.world.RunFor(3 * time.Second)
+			require.Nil(t, drain())
+		})
+	}
 }

@@ -22,7 +22,7 @@ const (
 	// relapse up to maxProbation, because a node may be slow only while it leads.
 	Probation    = 10 * time.Second
 	maxProbation = 16 * Probation
-	// maxStall bounds the timeout.
+	// maxStall bounds the timeout, and the tolerated delay of a disk.
 	maxStall = 10 * time.Second
 )
 
@@ -143,7 +143,11 @@ func (monitor *Monitor) updateHealth(stall time.Duration) Restriction {
 			slow = slowRestrictions[index]
 		}
 		// What makes no progress counts as soon as a silent loop would.
-		if own.current-ownWait > max(Timeout-HeartbeatInterval, toleranceFactor*max(commonCurrent, commonRecent, peerWait)) {
+		toleratedLatency := max(Timeout-HeartbeatInterval, toleranceFactor*max(commonCurrent, commonRecent, peerWait))
+		if stalledRestrictions[index] == RestrictionDiskStalled {
+			toleratedLatency = min(toleratedLatency, maxStall) // Several hung disks must not excuse each other.
+		}
+		if own.current-ownWait > toleratedLatency {
 			stalled |= stalledRestrictions[index]
 		}
 	}

@@ -14,7 +14,7 @@ type Restriction uint8
 
 // The restrictions.
 const (
-	RestrictionDiskStalled Restriction = 1 << iota // A log sync takes too long.
+	RestrictionDiskStalled Restriction = 1 << iota // A log sync or a table operation takes too long.
 	RestrictionClockOffset                         // The clock is too far from the peers' median.
 	RestrictionDraining                            // An operator is stopping or removing the node.
 	RestrictionSlowLoop                            // The process is stopped or starved repeatedly.

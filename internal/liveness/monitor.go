@@ -46,7 +46,7 @@ type Options struct {
 	Loop      env.Loop
 	Transport transport.Transport
 	Clock     *hlc.Clock
-	// GetSyncDelay returns the age of the log write in progress. It may be nil.
+	// GetSyncDelay returns the current delay of the node's disks. It may be nil.
 	GetSyncDelay func() time.Duration
 	// HasReplicas tells a node that is alone in its shards from one that has no shard yet. It may be nil.
 	HasReplicas func() bool

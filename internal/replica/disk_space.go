@@ -33,6 +33,9 @@ func (host *Host) SetDiskState(state DiskState) {
 	}
 }
 
+// RefusesWrites returns that field of the DiskState.
+func (host *Host) RefusesWrites() bool { return host.diskFlags&flagNoWrites != 0 }
+
 // findFullNode returns the node of a live replica that reports flag, or zero.
 func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 	replica := leadership.replica
@@ -52,7 +55,7 @@ func (leadership *leadership) hasQuorumWithSpace() bool {
 	replica := leadership.replica
 	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
 		if id == replica.id {
-			return replica.host.diskFlags&flagNoWrites == 0
+			return !replica.host.RefusesWrites()
 		}
 		return replica.isLive(id) && leadership.findFollower(id).diskFlags&flagNoWrites == 0
 	})
@@ -79,7 +82,7 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	return nil
 }
 
-// transferToNodeWithSpace hands the leadership to a follower that accepts writes, if there is one.
+// transferToNodeWithSpace hands the leadership to a follower that accepts writes and does not lag, if there is one.
 func (leadership *leadership) transferToNodeWithSpace() {
 	for _, follower := range leadership.followers {
 		if follower.diskFlags&flagNoWrites == 0 && leadership.replica.TransferLeadership(follower.ID.GetNode()) == nil {

@@ -259,6 +259,9 @@ func (elector *elector) handleNotLeader(message *Message) {
 }
 
 func (replica *Replica) handleMissing(message *Message) {
+	if follower := replica.leadership.findFollower(message.From); follower != nil {
+		follower.isMissing = true
+	}
 	if message.From == replica.leaderID {
 		replica.election.forgetLeader()
 	} else if replica.leadership != nil || replica.election.isLongWithoutLeader() {

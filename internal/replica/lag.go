@@ -10,6 +10,10 @@ import "time"
 // LagThreshold is the lag from which a replica is lagging.
 const LagThreshold = time.Second
 
+// maxLeaderLag is the lag from which a leader hands over to a follower that is not lagging. The
+// gap to LagThreshold keeps replicas that are equally slow from passing the leadership around.
+const maxLeaderLag = 3 * LagThreshold
+
 // lagMonitor measures how long a replica takes to apply an entry after it learns of its commit.
 type lagMonitor struct {
 	replica *Replica
@@ -55,5 +59,8 @@ func (monitor *lagMonitor) measureLag(now time.Duration) {
 		monitor.sampleIndex, monitor.sampleTime = commitIndex, now
 	}
 	monitor.lag = max(monitor.lastDelay, now-monitor.sampleTime)
+	if replica.leadership != nil && monitor.lag >= maxLeaderLag {
+		replica.requestTick()
+	}
 	replica.requestDeferredWork()
 }

@@ -71,6 +71,8 @@ type follower struct {
 	isVerified  bool
 	diskFlags   messageFlags
 	isLagging   bool
+	// isMissing is set from a KindMissing until the next response.
+	isMissing bool
 	// needsHeartbeat is true until it responds after a change of its liveness or rank.
 	needsHeartbeat bool
 	// progressTime is when it last advanced, was up to date, or was sent a heartbeat.
@@ -159,7 +161,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	if follower == nil || response.Term != leadership.term {
 		return
 	}
-	follower.isVerified, follower.needsHeartbeat = message.hasFlag(flagVerified), false
+	follower.isVerified, follower.needsHeartbeat, follower.isMissing = message.hasFlag(flagVerified), false, false
 	follower.diskFlags, follower.isLagging = message.flags&diskFlags, message.hasFlag(flagLagging)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {

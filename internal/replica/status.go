@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 )
 
@@ -33,6 +34,8 @@ type FollowerStatus struct {
 	ID                 identity.ReplicaID
 	MatchIndex         uint64
 	IsLive, IsVerified bool
+	// HasFault is set if its node lacks the replica, or has a full or stalled disk.
+	HasFault bool
 }
 
 // GetStatus returns the replica's current status.
@@ -49,11 +52,24 @@ func (replica *Replica) GetStatus() Status {
 	}
 	if replica.leadership != nil {
 		for _, follower := range replica.leadership.followers {
+			isStalled := replica.host.Liveness.GetRestrictions(follower.ID.GetNode())&liveness.RestrictionDiskStalled != 0
+			hasFault := follower.isMissing || follower.diskFlags&flagNoWrites != 0 || isStalled
 			status.Followers = append(status.Followers,
-				FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified})
+				FollowerStatus{follower.ID, follower.MatchIndex, replica.isLive(follower.ID), follower.isVerified, hasFault})
 		}
 	}
 	return status
+}
+
+// CountHealthyVoters returns how many voters a leader can rely on, itself included.
+func (status *Status) CountHealthyVoters() int {
+	count := 1
+	for _, follower := range status.Followers {
+		if status.Descriptor.FindReplica(follower.ID.GetNode()).IsVoter() && follower.IsLive && follower.IsVerified && !follower.HasFault {
+			count++
+		}
+	}
+	return count
 }
 
 // MakeReport returns the status for the admin API, without the fields that only the store knows.

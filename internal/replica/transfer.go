@@ -92,7 +92,8 @@ func (leadership *leadership) requestTransfer() {
 }
 
 // transferIfIneligible gives up the leadership of a node that drains, is degraded or has a wrong clock. So does a leader
-// whose only reachable quorum needs a degraded follower, if another follower reaches more nodes.
+// that cannot log or apply entries, and one whose only reachable quorum needs a degraded follower, if another
+// follower reaches more nodes.
 func (leadership *leadership) transferIfIneligible() {
 	replica := leadership.replica
 	monitor := replica.host.Liveness
@@ -102,7 +103,7 @@ func (leadership *leadership) transferIfIneligible() {
 	switch {
 	case !monitor.CanLead(replica.host.Node):
 		leadership.requestTransfer()
-	case replica.host.refusesEntries && replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime:
+	case (replica.host.refusesEntries || replica.lag.lag >= maxLeaderLag) && replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime:
 		leadership.transferToNodeWithSpace()
 	case replica.host.Loop.GetMonotonicTime() >= leadership.nextTransferTime && !leadership.hasQuorumOf(isHealthy):
 		for _, follower := range leadership.followers {

@@ -53,7 +53,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	status := sample.status
 	emitGauge("ready", "1 if /readyz succeeds.", convertBool(status.IsReady))
 	emitGauge("can_lead", "0 while the node drains, is degraded or has a wrong clock.", convertBool(status.LeadRestriction == ""))
-	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms, and three times as long as on its peers.",
+	emitGauge("disk_stalled", "1 while a log sync takes over 250 ms or a table operation over 2 s, and three times as long as on its peers.",
 		convertBool(sample.liveness.Restrictions&liveness.RestrictionDiskStalled != 0))
 	degraded := prometheus.NewDesc(metricPrefix+"degraded", "1 while the node is much slower than its peers.", []string{"symptom"}, nil)
 	for _, symptom := range liveness.RestrictionsDegraded.ListNames() {
@@ -66,7 +66,7 @@ func (collector *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	emitGauge("unverified_replicas", "Replicas that neither vote nor answer until they catch up.", float64(sample.unverifiedCount))
 	emitGauge("leaderless_replicas", "Voters on this node that know of no live leader.", float64(sample.leaderlessCount))
 	emitGauge("offline_shards", "On the directory's leader: shards none of whose nodes reports.", float64(sample.offlineShardCount))
-	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live voter.", float64(sample.underReplicatedCount))
+	emitGauge("under_replicated_shards", "Shards that this node leads, and that lack a live, verified voter with a working disk.", float64(sample.underReplicatedCount))
 	emitGauge("replication_lag_seconds", "The longest time that a replica takes to apply a committed entry, or 0 below one second.",
 		time.Duration(status.LagNanoseconds).Seconds())
 	emitGauge("stored_bytes", "Size of this node's replicas.", float64(status.StoredBytes))
@@ -110,13 +110,9 @@ func (server *Server) sampleNode() nodeSample {
 		if descriptor.FindReplica(ownID).IsVoter() && (leaderID == 0 || !node.Liveness.IsLive(leaderID)) {
 			sample.leaderlessCount++
 		}
-		var liveVoterCount int
-		for _, member := range descriptor.Replicas {
-			if member.IsVoter() && node.Liveness.IsLive(member.GetNode()) {
-				liveVoterCount++
-			}
-		}
-		if replica.IsLeader && liveVoterCount < expectedVoterCount {
+	}
+	for _, replica := range node.Store.ListReplicas() {
+		if replica.IsLeader && (replica.CountHealthyVoters() < expectedVoterCount || node.Store.GetDiskFault() != "") {
 			sample.underReplicatedCount++
 		}
 	}

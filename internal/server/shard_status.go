@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -135,6 +136,7 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
 	var voterCount int
 	var waitReasons []string
+	nodeIDsByDiskFault := map[string][]uint32{}
 	for _, replica := range descriptor.GetReplicas() {
 		if !replica.IsVoter() {
 			continue
@@ -153,6 +155,9 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		} else if report.LagNanoseconds != 0 {
 			shard.LaggingNodeIds = append(shard.LaggingNodeIds, uint32(nodeID))
 		}
+		if report.DiskFault != "" {
+			nodeIDsByDiskFault[report.DiskFault] = append(nodeIDsByDiskFault[report.DiskFault], uint32(nodeID))
+		}
 		if report.HasLostData {
 			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
 		}
@@ -169,14 +174,16 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	isPresent := func(id identity.ReplicaID) bool { return reports[id.GetNode()] != nil }
 	isVerified := func(id identity.ReplicaID) bool { return reports[id.GetNode()].GetIsVerified() }
 	hasQuorum := descriptor.HasQuorum(isPresent)
-	shard.IsAvailable = hasQuorum && shard.Route.LeaderNodeId != 0
+	hasWorkingDisk := func(id identity.ReplicaID) bool { return isPresent(id) && reports[id.GetNode()].DiskFault == "" }
+	hasLeader, hasDiskQuorum := shard.Route.LeaderNodeId != 0, descriptor.HasQuorum(hasWorkingDisk)
+	shard.IsAvailable = hasDiskQuorum && hasLeader
 	hasLostQuorum := !descriptor.HasQuorum(func(id identity.ReplicaID) bool { return !slices.Contains(shard.DataLossNodeIds, uint32(id.GetNode())) })
-	shard.NeedsRecovery = hasQuorum && !shard.IsAvailable && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
+	shard.NeedsRecovery = hasQuorum && !hasLeader && (len(shard.MissingNodeIds) > 0 || hasLostQuorum) && !descriptor.HasQuorum(isVerified)
 	if shard.NeedsRecovery {
 		shard.RecoveryPermit = rejoin.MakePermit(descriptor.GetShardID(), reports)
 	}
 	if shard.IsAvailable {
-		shard.ToleratedFailureCount = countToleratedFailures(descriptor, isVerified)
+		shard.ToleratedFailureCount = countToleratedFailures(descriptor, func(id identity.ReplicaID) bool { return isVerified(id) && hasWorkingDisk(id) })
 		shard.PutRefusal = reports[identity.NodeID(shard.Route.LeaderNodeId)].PutRefusal
 	}
 
@@ -192,7 +199,9 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and an election needs 'tidemark recover'")
 	case shard.NeedsRecovery:
 		reasons = append(reasons, "too few voters can prove that their disks are current, so an election needs every voter, or 'tidemark recover'")
-	case !shard.IsAvailable:
+	case !hasDiskQuorum:
+		reasons = append(reasons, "too few voters have a working disk")
+	case !hasLeader:
 		reasons = append(append(reasons, "no leader yet"), waitReasons...)
 	case voterCount < expectedVoterCount:
 		reasons = append(reasons, fmt.Sprintf("has %d of %d voters", voterCount, expectedVoterCount))
@@ -205,6 +214,9 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	}
 	if len(shard.UnverifiedNodeIds) > 0 {
 		reasons = append(reasons, "not yet verified on "+formatNodes(shard.UnverifiedNodeIds))
+	}
+	for _, fault := range slices.Sorted(maps.Keys(nodeIDsByDiskFault)) {
+		reasons = append(reasons, fault+" on "+formatNodes(nodeIDsByDiskFault[fault]))
 	}
 	if len(shard.LaggingNodeIds) > 0 {
 		reasons = append(reasons, "lagging on "+formatNodes(shard.LaggingNodeIds))

@@ -23,7 +23,7 @@ func newDescriptor(id uint64, start, end, roles string) *pb.ShardDescriptor {
 }
 
 // newNodes gives node i+1 the state states[i]: Leader, Follower, Unverified, Damaged, Behind, a Stale leader,
-// or - for no answer.
+// a follower with a full disk (X) or a Hung one, or - for no answer.
 func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeStatus) {
 	for index, state := range states {
 		node := &pb.NodeStatus{NodeId: uint32(index + 1)}
@@ -35,6 +35,7 @@ func newNodes(descriptor *pb.ShardDescriptor, states string) (nodes []*pb.NodeSt
 		if state == 'B' {
 			replica.LagNanoseconds = 2e9
 		}
+		replica.DiskFault = map[rune]string{'X': "disk full", 'H': "disk stalled"}[state]
 		if state != '-' {
 			node.Replicas = []*pb.ReplicaStatus{replica}
 		}
@@ -54,6 +55,10 @@ func TestShardAvailability(t *testing.T) {
 		{"VVVVV", "LFF-F", true, false, 1, "missing on node 4"},
 		{"VVVVV", "LBFFF", true, false, 2, "lagging on node 2"},
 		{"VVVVV", "LFU-F", true, false, 0, "missing on node 4; not yet verified on node 3"},
+		{"VVVVV", "LFFX-", true, false, 0, "missing on node 5; disk full on node 4"},
+		{"VVVVV", "LHFFF", true, false, 1, "disk stalled on node 2"},
+		{"VVVVV", "LFHX-", false, false, 0, "too few voters have a working disk; missing on node 5; disk full on node 4; disk stalled on node 3"},
+		{"VVVVV", "LUUX-", true, false, 0, "disk full on node 4"},
 		{"VVVVV", "LF---", false, false, 0, "no quorum: 2 of 5 voters answer; missing on nodes 3, 4, 5"},
 		{"VVVVV", "SFFFF", false, false, 0, "no leader yet"},
 		{"VVVVV", "UUUUU", false, false, 0, "no leader yet"},

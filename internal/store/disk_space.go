@@ -115,7 +115,7 @@ func (store *Store) getSpareBytes() int64 {
 func (store *Store) MeasureDisk() (env.DiskUsage, error) {
 	var usages []env.DiskUsage
 	for _, name := range []string{".", tableDirectoryName, logDirectoryName} {
-		usage, err := store.options.FS.GetDiskUsage(filepath.Join(store.options.DataDirectory, name))
+		usage, err := store.volumes.GetDiskUsage(filepath.Join(store.options.DataDirectory, name))
 		if err != nil {
 			return env.DiskUsage{}, err
 		}

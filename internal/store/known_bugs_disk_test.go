@@ -57,7 +57,7 @@ func TestShardThatSplitsOnStalledTablesServesGets(t *testing.T) {
 		require.True(t, node == stalled || node.getDescriptor(testShardID+1) != nil, "node %d has not applied the split", node.id)
 	}
 	response := cluster.sendRequest(cluster.waitForLeader(), makeGet("key", 0), 5*time.Second)
-	assert.NotNil(knownbug.ExpectFailure(t, "split-on-stalled-tables"), response.GetGet(), "response to a get: %v", response)
+	assert.NotNil(t, response.GetGet(), "response to a get: %v", response)
 
 	setTablesStalled(false)
 	require.Equal(t, "value", cluster.get("key"))

@@ -50,6 +50,7 @@ func (store *Store) runMaintenance() {
 		store.maintenance.nextSweepTime = now + sweepInterval - maintenanceInterval/2
 		store.sweepReplicas(now)
 	}
+	store.volumes.operations.advanceAge()
 	store.reclaimFiles()
 	store.saveLossRecord()
 	store.enforceBudgets()
@@ -110,15 +111,6 @@ func (store *Store) enforceBufferBudget() {
 	if excessBytes := bufferBytes - flushBytes; excessBytes > 0 {
 		store.flushLargestBuffers(excessBytes)
 	}
-}
-
-// getFlushDelay returns for how much longer than a burst of writes explains the applies have waited for a flush.
-func (store *Store) getFlushDelay() time.Duration {
-	const maxBurstPause = 2 * time.Second
-	if store.maintenance.pauseStartTime == 0 {
-		return 0
-	}
-	return max(store.options.Loop.GetMonotonicTime()-store.maintenance.pauseStartTime-maxBurstPause, 0)
 }
 
 // flushLargestBuffers checkpoints the replicas with the largest write buffers, until the checkpoints

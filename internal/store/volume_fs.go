@@ -17,6 +17,15 @@ type volumeFS struct {
 	ownerFileName string
 	// isOwnerRequired is set once the owner files exist.
 	isOwnerRequired atomic.Bool
+	// operations omits those on the log's open files, which the log measures itself.
+	operations operationTracker
+}
+
+func (system *volumeFS) trackFile(path string, file env.File) env.File {
+	if filepath.Base(filepath.Dir(path)) != tableDirectoryName {
+		return file
+	}
+	return trackedFile{file, &system.operations}
 }
 
 func (system *volumeFS) checkOwnerFile(directory string) error {
@@ -43,6 +52,7 @@ func (system *volumeFS) confirmAbsence(path string, err error) error {
 }
 
 func (system *volumeFS) Create(path string) (env.File, error) {
+	defer system.operations.startOperation().finishOperation()
 	if err := system.checkOwnerFile(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -54,26 +64,38 @@ func (system *volumeFS) Create(path string) (env.File, error) {
 	if err := system.checkOwnerFile(filepath.Dir(path)); err != nil {
 		return nil, errors.Join(err, file.Close(), system.FS.Remove(path))
 	}
-	return file, nil
+	return system.trackFile(path, file), nil
 }
 
 func (system *volumeFS) Rename(oldPath, newPath string) error {
+	defer system.operations.startOperation().finishOperation()
 	return system.confirmAbsence(oldPath, system.FS.Rename(oldPath, newPath))
 }
 
 func (system *volumeFS) Open(path string) (env.File, error) {
+	defer system.operations.startOperation().finishOperation()
 	file, err := system.FS.Open(path)
-	return file, system.confirmAbsence(path, err)
+	if err != nil {
+		return nil, system.confirmAbsence(path, err)
+	}
+	return system.trackFile(path, file), nil
 }
 
 func (system *volumeFS) Remove(path string) error {
+	defer system.operations.startOperation().finishOperation()
 	return system.confirmAbsence(path, system.FS.Remove(path))
 }
 
 // SyncDirectory checks afterwards, because a sync of the mount point makes no name on the volume durable.
 func (system *volumeFS) SyncDirectory(directory string) error {
+	defer system.operations.startOperation().finishOperation()
 	if err := system.FS.SyncDirectory(directory); err != nil {
 		return err
 	}
 	return system.checkOwnerFile(directory)
+}
+
+func (system *volumeFS) GetDiskUsage(directory string) (env.DiskUsage, error) {
+	defer system.operations.startOperation().finishOperation()
+	return system.FS.GetDiskUsage(directory)
 }
