@@ -5,12 +5,13 @@ package rejoin
 import (
 	"slices"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // rule is a set of the protocol's rules. The model removes one by falsifying the machine's input, so that
 // the machine needs no switch.
-type rule uint16
+type rule uint32
 
 const (
 	ordinaryVotesNameCandidate rule = 1 << iota
@@ -27,6 +28,10 @@ const (
 	witnessExcludesEarlierSplits
 	rejoinsSupersedeProcesses
 	skippedSplitsFreezeRecord
+	witnessCoversSkippedSplits
+	skippedKeysAreUsedOnce
+	onlyLoggedSplitsProveChildren
+	jointEndNeedsCommit
 )
 
 func (model *model) lacksRule(removed rule) bool { return model.removedRules&removed != 0 }
@@ -53,10 +58,18 @@ func (host host) isRunning() bool {
 	return host.last != nil && host.applied.descriptor.FindReplica(host.machine.id.GetNode()) != nil
 }
 
+// getVoters returns the configuration that decides this replica's elections and commits.
+func (host host) getVoters() *pb.ShardDescriptor {
+	if host.hasEarlyVoters {
+		return host.model.finalDescriptor
+	}
+	return host.applied.descriptor
+}
+
 func (host host) makeView() View {
 	preferredID := host.preferredID
 	view := View{
-		Voters: host.applied.descriptor, Generation: host.applied.descriptor.Generation, LoggedDescriptor: host.last.descriptor,
+		Voters: host.getVoters(), Generation: host.applied.descriptor.Generation, LoggedDescriptor: host.last.descriptor,
 		Term: host.term, LastEntry: host.last.getPosition(), CommitIndex: host.applied.index, AppliedIndex: host.applied.index,
 		HighestTimestamp: host.last.getOwnTimestamp(), LoggedRejoins: host.last,
 		AppliedRejoinTimestamp: host.applied.GetTimestamp(host.machine.id),
@@ -213,7 +226,7 @@ func (host host) startCampaign(term uint64) {
 	host.state.remaining.campaigns--
 	host.raiseTerm(term)
 	host.vote, host.votes = host.machine.id, 1<<host.index
-	for _, member := range host.applied.descriptor.Replicas {
+	for _, member := range host.getVoters().Replicas {
 		request, isValid := host.machine.MakeVoteRequest(member.GetReplicaID(), term, host.last.getPosition())
 		if isValid && member.IsVoter() && member.GetReplicaID() != host.machine.id {
 			host.model.sendMessage(host.state, message{to: getIndex(member.GetReplicaID()), event: request,
@@ -239,7 +252,7 @@ func (host host) countVotes(votes CountVotes) {
 	for _, voter := range votes.Voters {
 		host.votes |= 1 << getIndex(voter)
 	}
-	if !host.applied.descriptor.HasQuorum(host.votes.hasID) {
+	if !host.getVoters().HasQuorum(host.votes.hasID) {
 		return
 	}
 	if host.votes = 0; host.getLeadership().base != nil {
@@ -292,6 +305,7 @@ func (host host) findNextApply() (next *entry) {
 
 func (host host) applyEntries(last *entry) {
 	if last != nil {
+		host.hasEarlyVoters = host.hasEarlyVoters && last.descriptor == host.applied.descriptor
 		host.applied = last
 	}
 	host.stepMachine(LogAdvanced{})
@@ -299,7 +313,7 @@ func (host host) applyEntries(last *entry) {
 
 func (host host) commitEntry(last *entry) {
 	if host.getLeadership().committed = last; last.index > host.state.committed.index {
-		host.state.committed, host.state.committers = last, host.applied.descriptor
+		host.state.committed, host.state.committers = last, host.getVoters()
 	}
 	host.applyEntries(last)
 }
@@ -364,7 +378,7 @@ func (host host) permitRound() {
 // restartOn starts a new incarnation on contents.
 func (host host) restartOn(contents disk, hasWitness bool) {
 	host.becomeFollower()
-	host.disk = contents
+	host.disk, host.hasEarlyVoters = contents, false
 	host.record.IsIntact = host.record.IsIntact && hasWitness
 	host.incarnationCount++
 	// A loss that was recorded for the child does not cover its parent.
@@ -394,11 +408,27 @@ func (host host) skipSplit(usesWitness bool, last *entry) {
 	if host.model.lacksRule(skippedSplitsFreezeRecord) {
 		view.AppliedRejoinTimestamp = last.GetTimestamp(host.machine.id)
 	}
-	skipped := host.machine.SkipSplit(&view)
+	host.openSkippedChild(host.machine.SkipSplit(&view), last)
+}
+
+func (host host) openSkippedChild(skipped SkippedSplit, last *entry) {
 	host.incarnationCount++
 	*host.machine = skipped.OpenChild(host.state.getIncarnation(host.index, 0), host.hasLoss)
-	host.applied = host.model.root
+	host.applied, host.hasSkippedSplit = host.model.root, false
 	host.installSnapshot(last)
+}
+
+// crashAfterParentSnapshot stores the parent's frozen record, and restarts the process before the shard's snapshot.
+func (host host) crashAfterParentSnapshot(usesWitness bool) {
+	view := host.prepareParent(usesWitness)
+	skipped := host.machine.SkipSplit(&view)
+	host.record, host.hasSkippedSplit = skipped.GetRecord(), true
+	host.restartOn(host.disk, true)
+}
+
+// restartWithoutGroup follows a crash of a release without reservations: the manifest has the shard, and the log lacks its group.
+func (host host) restartWithoutGroup(parent Record) {
+	host.restartOn(disk{term: 1, last: host.model.root, applied: host.model.root, record: parent, hasLoss: host.hasLoss}, true)
 }
 
 func (host host) installSnapshot(last *entry) {

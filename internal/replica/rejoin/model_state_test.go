@@ -81,6 +81,8 @@ type disk struct {
 	last, applied *entry
 	record        Record
 	hasLoss       bool
+	// hasSkippedSplit is set between the snapshots of the parent and the shard. The record is then the stored, frozen one.
+	hasSkippedSplit bool
 }
 
 // modelReplica is the host of one Machine.
@@ -96,6 +98,8 @@ type modelReplica struct {
 	isLeader bool
 	// isDamaged is true from a rollback until the replica has applied a Rejoin.
 	isDamaged bool
+	// hasEarlyVoters is set if the process has left its applied joint configuration without the entry that ends it.
+	hasEarlyVoters bool
 }
 
 // leadership outlives its process, because its appends stay in the network.
@@ -192,6 +196,9 @@ type model struct {
 	replicaCount int
 	root         *entry
 
+	// finalDescriptor follows the joint configuration.
+	finalDescriptor *pb.ShardDescriptor
+
 	entries        map[entryKey]*entry
 	messages       []message
 	messageIndexes map[message]int32
@@ -210,6 +217,9 @@ func newModel(limits bounds, removedRules rule) (*model, modelState) {
 	}
 	root := &entry{entryKey: entryKey{term: 1}, index: 1, descriptor: descriptor}
 	created.replicaCount, created.root = len(descriptor.Replicas), root
+	if limits.hasLearner {
+		created.finalDescriptor = created.makeNextDescriptor(created.makeNextDescriptor(descriptor))
+	}
 
 	state := modelState{committed: root, committers: descriptor, remaining: limits.budget, symmetricReplicas: 1<<limits.voterCount - 2}
 	if limits.hasFixedRoles {
@@ -324,7 +334,7 @@ func (model *model) checkInvariants(state *modelState) {
 			if replica := &state.replicas[index]; replica.term <= term && state.machines[index].IsCurrent() &&
 				(earlier.last == nil || !model.getHost(state, index).isSupersededBy(FindRejoin(earlier.last, makeID(index)))) {
 				if earlier.confirmations |= 1 << index; replica.isLeader && replica.term == term {
-					voters = replica.applied.descriptor
+					voters = model.getHost(state, index).getVoters()
 				}
 			}
 		}

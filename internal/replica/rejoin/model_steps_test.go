@@ -49,6 +49,11 @@ type bounds struct {
 	hasUnappliedSplit bool
 	// canSkipSplit lets that voter receive the parent and the shard by snapshots instead.
 	canSkipSplit bool
+	// hasSplitCrashes lets that voter crash between those snapshots, or in a split without a reservation. Its old disk
+	// can be from before the split, even after it has left the shard.
+	hasSplitCrashes bool
+	// endsJointEarly lets a replica learn that the end of its joint configuration is committed, without that entry.
+	endsJointEarly bool
 	// hasSlowProbes delays probes, their replies and nominations. Otherwise a round is one step.
 	hasSlowProbes bool
 	// hasPartialAppends lets an append end at any entry, and adds snapshots.
@@ -75,7 +80,16 @@ func formatStep(index int, description string, operand int) string {
 
 // visitSteps visits every step that self can take. A stopped or partitioned replica is one that takes none.
 func visitSteps(self host, visit stepVisitor) {
-	if self.last == nil {
+	if self.model.hasSplitCrashes && self.index == self.model.voterCount-1 {
+		visitSplitCrashSteps(self, visit)
+	}
+	if self.hasSkippedSplit {
+		for last := self.state.committed; last != nil; last = last.parent {
+			visit("receives the skipped shard at index %d", int(last.index), func(next host) {
+				next.openSkippedChild(RestoreSkippedSplit(next.machine.id, next.record), last)
+			})
+		}
+	} else if self.last == nil {
 		visit("applies the split", 0, func(next host) { next.applySplit(false) })
 		visit("applies the split after its parent's probe", 0, func(next host) { next.applySplit(true) })
 		for last := self.state.committed; self.model.canSkipSplit && last != nil; last = last.parent {
@@ -94,6 +108,40 @@ func visitSteps(self host, visit stepVisitor) {
 	visitDamageSteps(self, visit)
 }
 
+func visitSplitCrashSteps(self host, visit stepVisitor) {
+	model, intact := self.model, Record{IsIntact: true}
+	if self.last == nil && !self.hasSkippedSplit {
+		visit("crashes after its parent's snapshot", 0, func(next host) { next.crashAfterParentSnapshot(false) })
+		visit("crashes after its parent's probe and snapshot", 0, func(next host) { next.crashAfterParentSnapshot(true) })
+		visit("crashes after the split's manifest record", 0, func(next host) { next.restartWithoutGroup(next.record) })
+	}
+	// Without the rule, keys that outlast their use recreate a replica that has voted.
+	if self.last != nil && model.lacksRule(skippedKeysAreUsedOnce) && self.state.remaining.restarts > 0 {
+		visit("loses the shard, and still has the skipped keys", 0, func(next host) {
+			next.state.remaining.restarts--
+			next.restartOn(disk{term: 1, record: intact, hasSkippedSplit: true}, true)
+		})
+	}
+	if self.last == nil || self.state.remaining.rollbacks == 0 || !canDamage(self) {
+		return
+	}
+	addRollback := func(description string, restart func(next host)) {
+		visit(description, 0, func(next host) {
+			next.state.remaining.rollbacks--
+			next.isDamaged = true
+			restart(next)
+		})
+	}
+	addRollback("restarts on an old disk from before the split", func(next host) { next.restartOn(disk{term: 1, record: intact}, false) })
+	addRollback("restarts on an old disk from between the snapshots", func(next host) {
+		next.restartOn(disk{term: 1, record: intact, hasSkippedSplit: true}, model.lacksRule(witnessCoversSkippedSplits))
+	})
+	// The parent is intact again, but its log lacks the split.
+	addRollback("restarts on an old disk, whose parent rejoins, and crashes after the shard's snapshot", func(next host) {
+		next.restartWithoutGroup(Record{IsIntact: model.lacksRule(onlyLoggedSplitsProveChildren)})
+	})
+}
+
 func visitMessageSteps(self host, visit stepVisitor) {
 	for _, index := range self.state.network {
 		if received := &self.model.messages[index]; received.to == self.index {
@@ -109,7 +157,7 @@ func visitLeaderSteps(self host, visit stepVisitor) {
 		return
 	}
 	for last := self.last; last.term == self.term && last.index > self.applied.index; last = last.parent {
-		if self.applied.descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+		if self.getVoters().HasQuorum(func(id identity.ReplicaID) bool {
 			return uint64(self.getLeadership().matchIndexes[getIndex(id)]) >= last.index
 		}) {
 			visit("commits index %d", int(last.index), func(next host) { next.commitEntry(last) })
@@ -145,6 +193,10 @@ func visitFollowerSteps(self host, visit stepVisitor) {
 			}
 		}
 	}
+	if model.endsJointEarly && !self.hasEarlyVoters && self.applied.descriptor.Generation == initialGeneration+1 &&
+		(state.committed.descriptor.Generation == model.finalDescriptor.Generation || model.lacksRule(jointEndNeedsCommit)) {
+		visit("learns that the outgoing voter has left", 0, func(next host) { next.hasEarlyVoters = true })
+	}
 	if last := self.findNextApply(); last != nil || self.machine.GetState() == Admitted {
 		visit("applies entries", 0, func(next host) { next.applyEntries(last) })
 	}
@@ -152,7 +204,7 @@ func visitFollowerSteps(self host, visit stepVisitor) {
 		visit("installs a snapshot at index %d", int(last.index), func(next host) { next.installSnapshot(last) })
 	}
 	if state.remaining.campaigns > 0 && !model.hasOnlyRecoveries && self.machine.IsCurrent() &&
-		isVoter(self.applied.descriptor, self.machine.id) && (!model.hasFixedRoles || self.index == 1) {
+		isVoter(self.getVoters(), self.machine.id) && (!model.hasFixedRoles || self.index == 1) {
 		for term := self.term + 1; term <= model.maxTerm; term++ {
 			visit("campaigns for term %d", int(term), func(next host) { next.startCampaign(term) })
 		}
@@ -199,7 +251,7 @@ func visitProbeSteps(self host, visit stepVisitor) {
 	}
 	for peers := range runningPeers + 1 {
 		present := peers | 1<<self.index
-		if peers&^runningPeers == 0 && (len(self.machine.statuses) > 0 || self.applied.descriptor.HasQuorum(present.hasID)) {
+		if peers&^runningPeers == 0 && (len(self.machine.statuses) > 0 || self.getVoters().HasQuorum(present.hasID)) {
 			visitProbeRounds(self, peers, visit)
 			visitOperatorStep(self, present, visit)
 		}
@@ -304,15 +356,21 @@ func visitRestartSteps(self host, visit stepVisitor) {
 	}
 }
 
-func visitDamageSteps(self host, visit stepVisitor) {
-	model, remaining, damagedCount := self.model, self.state.remaining, 1
+// canDamage reports whether the fault model allows damage to the disk of self.
+func canDamage(self host) bool {
+	model, damagedCount := self.model, 1
 	for index := range model.replicaCount {
 		if index != self.index && self.state.replicas[index].isDamaged {
 			damagedCount++
 		}
 	}
 	isExempt := model.hasFixedRoles && (self.index != 1 && self.index != 2 || self.incarnationCount > 0)
-	if isExempt || damagedCount > model.voterCount/2 && !model.damagesMajority {
+	return !isExempt && (damagedCount <= model.voterCount/2 || model.damagesMajority)
+}
+
+func visitDamageSteps(self host, visit stepVisitor) {
+	model, remaining := self.model, self.state.remaining
+	if !canDamage(self) {
 		return
 	}
 	if self.formerDisk.term != 0 {

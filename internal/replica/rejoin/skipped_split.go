@@ -1,5 +1,7 @@
 package rejoin
 
+import "github.com/wilvane/tidemark/internal/identity"
+
 // SkippedSplit is a replica's machine as it was before a snapshot took keys from it.
 //
 // A child's snapshot must contribute nothing to the child's machine. Its generation can have passed witnessGeneration,
@@ -13,6 +15,12 @@ type SkippedSplit struct {
 // SkipSplit freezes the machine. view is from before the snapshot.
 func (machine *Machine) SkipSplit(view *View) SkippedSplit {
 	return SkippedSplit{machine.Detach(view.AppliedRejoinTimestamp), view.Generation + 1}
+}
+
+// RestoreSkippedSplit returns the split whose record an earlier process has stored. Its children are at most Intact.
+// The host clears record.IsIntact as it does a replica's, and stores the use of a key no later than the child's first vote.
+func RestoreSkippedSplit(id identity.ReplicaID, record Record) SkippedSplit {
+	return SkippedSplit{parent: Machine{id: id, record: record}}
 }
 
 // GetRecord returns the record with which a child starts, unless a loss covers it.
