@@ -77,6 +77,7 @@ func (reporter *reporter) runTick() {
 		// A replica can outlive its removal: through a restart, or as the child of a late split.
 		if newest := reporter.catalog.getShard(replica.Descriptor.GetShardID()); newest.GetGeneration() > replica.Descriptor.GetGeneration() {
 			reporter.options.Store.ObserveDescriptor(newest)
+			reporter.options.Store.ObserveMembership(newest)
 		}
 		reporter.removeIfGivenUp(replica.Descriptor)
 		if replica.IsLeader {

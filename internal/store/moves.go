@@ -39,6 +39,13 @@ func (store *Store) RemoveVoter(id identity.ShardID, voter identity.ReplicaID, d
 	}
 }
 
+// ObserveMembership passes a committed descriptor to the running replica of its shard, which may have missed the end of a move.
+func (store *Store) ObserveMembership(committed *pb.ShardDescriptor) {
+	if running, _ := store.findReplica(committed.GetShardID()); running != nil {
+		running.ObserveMembership(committed)
+	}
+}
+
 // GetDiskSpareBytes returns the free space above the reserve, which new replicas may use.
 func (store *Store) GetDiskSpareBytes() uint64 {
 	usage := store.maintenance.diskUsage
