@@ -11,6 +11,7 @@ was erased without applying the split in its log, and the child had one copy few
 start key proves that this entry was committed. The replica then applies it, and is removed afterwards. Any other shard that holds the key at a later generation disproves it. An earlier review
 had rejected this proof, on the wrong assumption that two entries can name one child. The rule applies to every removal, because an entry does not name its release.
 
-**Test.** `TestReplicaRemovedByTheFirstReleaseKeepsItsLoggedSplit`. It was not reproduced on real processes, and the exhaustive check of splits has no moves of 0.1.0.
+**Test.** `TestReplicaRemovedByTheFirstReleaseKeepsItsLoggedSplit`. It was not reproduced on real processes.
+`TestSplitRulesAfterAMoveOfTheFirstRelease` checks the rule exhaustively, and loses a copy without it.
 
 **Cost.** Such a removal waits for the child's route, and then for the node's next report. Erasure on that node waits with it.

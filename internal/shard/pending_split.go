@@ -42,6 +42,34 @@ func (state *State) FindUnappliedSplit(appliedIndex uint64, getLoggedTerm func(i
 	return nil
 }
 
+// SplitOutcome is what descriptors prove about a split in a log.
+type SplitOutcome uint8
+
+const (
+	// SplitUndecided may be committed, so the log may hold one of the last copies of its children.
+	SplitUndecided SplitOutcome = iota
+	// SplitCommitted must be applied before its replica is erased.
+	SplitCommitted
+	// SplitDisproved was never committed.
+	SplitDisproved
+)
+
+// DecideSplit is for a replica that has left its shard with split unapplied, as release 0.1.0 allowed. owner has the first key of split,
+// and latest is a later descriptor of the parent. Each is committed, or nil.
+func DecideSplit(split *shardpb.Split, owner, latest *pb.ShardDescriptor) SplitOutcome {
+	// Each proposal has shard IDs of its own, so the child proves that this entry was committed.
+	if owner.GetId() == split.ShardIds[0] && bytes.Equal(owner.Start, split.Keys[0]) {
+		return SplitCommitted
+	}
+	// A child continues its parent's generations, and keeps its start key for ever.
+	for _, other := range [...]*pb.ShardDescriptor{owner, latest} {
+		if other.GetGeneration() > split.Generation && other.GetKeySpan().ContainsKey(split.Keys[0]) {
+			return SplitDisproved
+		}
+	}
+	return SplitUndecided
+}
+
 // ChildStatus is what a node knows about a shard that may descend from a pending split.
 type ChildStatus struct {
 	// Descriptor is a committed descriptor, or nil.

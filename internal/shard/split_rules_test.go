@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -73,6 +74,7 @@ type splitRules struct {
 	checkDescriptorChange func(*State) *pb.Error
 	findUnappliedSplit    func(*State, uint64, func(uint64) uint64) *PendingSplit
 	makeFinishSplit       func(*State, identity.ReplicaID, func([]byte) ChildStatus) *shardpb.Command
+	decideSplit           func(split *shardpb.Split, owner, latest *pb.ShardDescriptor) SplitOutcome
 }
 
 // splitModel passes the states of a real machine to the rules.
@@ -80,6 +82,11 @@ type splitModel struct {
 	splitRules
 	states          map[parentPhase]*State
 	childDescriptor *pb.ShardDescriptor
+	// outcomes has the results of listOutcomes.
+	outcomes [parentPending][]SplitOutcome
+	// hasEarlyMoves lets the parent move during the split, as in release 0.1.0. The model omits the replicas
+	// that then finish the split, so it checks that each departed replica can decide, instead of completion.
+	hasEarlyMoves bool
 }
 
 func newSplitModel(t *testing.T) *splitModel {
@@ -89,7 +96,8 @@ func newSplitModel(t *testing.T) *splitModel {
 	states[parentPending] = shard.GetState()
 	shard.finishSplit(shard.GetState().AppliedIndex)
 	states[parentFinished] = shard.GetState()
-	return &splitModel{splitRules{(*State).CheckDescriptorChange, (*State).FindUnappliedSplit, (*State).MakeFinishSplit}, states, child}
+	rules := splitRules{(*State).CheckDescriptorChange, (*State).FindUnappliedSplit, (*State).MakeFinishSplit, DecideSplit}
+	return &splitModel{splitRules: rules, states: states, childDescriptor: child}
 }
 
 // canFinish reports whether leader logs FinishSplit, given its replica of the child or any route that it may have.
@@ -119,6 +127,21 @@ func (model *splitModel) appliesSplitFirst(receiver, snapshot parentPhase) bool 
 	return model.findUnappliedSplit(model.states[snapshot], appliedIndex, func(uint64) uint64 { return term }) != nil
 }
 
+// listOutcomes returns what a departed replica in phase can conclude about its entry at the split's index, from any route that it may have.
+func (model *splitModel) listOutcomes(phase parentPhase) (outcomes []SplitOutcome) {
+	before, child := model.states[parentLogged].Descriptor, model.childDescriptor
+	split := &shardpb.Split{Generation: before.Generation, Keys: [][]byte{child.Start}, ShardIds: []uint64{child.Id}}
+	if phase == parentBehind {
+		split.ShardIds[0]++
+	}
+	for _, owner := range []*pb.ShardDescriptor{nil, before, child, makeMovedDescriptor(child)} {
+		for _, latest := range []*pb.ShardDescriptor{nil, makeMovedDescriptor(model.states[parentPending].Descriptor)} {
+			outcomes = append(outcomes, model.decideSplit(split, owner, latest))
+		}
+	}
+	return outcomes
+}
+
 // visitTransitions calls visit for each successor. Progress must not depend on the optional ones, which are faults and moves.
 func (model *splitModel) visitTransitions(current modelState, visit func(next modelState, index int, action string, isOptional bool)) {
 	hasParent := func(phase parentPhase) bool {
@@ -129,6 +152,7 @@ func (model *splitModel) visitTransitions(current modelState, visit func(next mo
 	}
 	canCommit := current.countNodes(func(node modelNode) bool { return node.parent >= parentLogged }) >= modelQuorum
 	canMoveParent := canCommit && (permitsMove(parentFinished) || permitsMove(parentPending))
+	canMoveEarly := model.hasEarlyMoves && canCommit && (hasParent(parentPending) || hasParent(parentMoved))
 	childCount := current.countNodes(func(node modelNode) bool { return node.child != childAbsent })
 	hasChildCommitted := current.countNodes(func(node modelNode) bool { return node.hasAcknowledged }) >= modelQuorum
 	damagedCount := current.countNodes(func(node modelNode) bool { return node.isDamaged })
@@ -157,6 +181,9 @@ func (model *splitModel) visitTransitions(current modelState, visit func(next mo
 		addStep("learns of the child's commit", node.child == childLogged && hasChildCommitted, false,
 			func(node *modelNode) { node.child = childCommitted })
 		addStep("erases the parent after a move", canMoveParent, true, func(node *modelNode) { node.parent = parentMoved })
+		addStep("erases the parent after a move of release 0.1.0",
+			canMoveEarly && (node.parent >= parentPending || slices.Contains(model.outcomes[node.parent], SplitDisproved)), true,
+			func(node *modelNode) { node.parent = parentMoved })
 		addStep("erases the child after a move", hasChildCommitted && childCount >= modelQuorum, true,
 			func(node *modelNode) { node.child = childMoved })
 		if !current.isFinished && node.parent == parentPending && canCommit && model.canFinish(node) {
@@ -191,6 +218,14 @@ func (model *splitModel) findViolation(state modelState) string {
 	if state.countNodes(isCopy) < modelQuorum {
 		return violationLostCopy
 	}
+	if model.hasEarlyMoves {
+		switch behind, logged := model.outcomes[parentBehind], model.outcomes[parentLogged]; {
+		case slices.Contains(behind, SplitCommitted):
+			return violationWrongCommit
+		case !slices.Contains(behind, SplitDisproved), !slices.ContainsFunc(logged, func(outcome SplitOutcome) bool { return outcome != SplitUndecided }):
+			return violationDeadlock
+		}
+	}
 	for _, node := range state.nodes {
 		if node.parent == parentBehind && model.appliesSplitFirst(parentBehind, parentPending) {
 			return violationWrongCommit
@@ -214,6 +249,7 @@ func (model *splitModel) searchStates() (stateCount int, violation string) {
 		ranks      [modelNodeCount]uint16
 		isFinished bool
 	}
+	model.outcomes = [...][]SplitOutcome{model.listOutcomes(parentBehind), model.listOutcomes(parentLogged)}
 	var records []record
 	indexes := map[stateKey]int{}
 	addRecord := func(added record) int {
@@ -262,7 +298,7 @@ func (model *splitModel) searchStates() (stateCount int, violation string) {
 			canComplete[index], completing = true, append(completing, records[index].predecessors...)
 		}
 	}
-	if index := slices.Index(canComplete, false); index >= 0 {
+	if index := slices.Index(canComplete, false); index >= 0 && !model.hasEarlyMoves {
 		return len(records), violationDeadlock + formatTrace(index)
 	}
 	return len(records), ""
@@ -273,6 +309,34 @@ func TestSplitRules(t *testing.T) {
 	stateCount, violation := newSplitModel(t).searchStates()
 	require.Empty(t, violation)
 	t.Logf("%d states", stateCount)
+}
+
+func TestSplitRulesAfterAMoveOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name, expected string
+		decideSplit    func(*shardpb.Split, *pb.ShardDescriptor, *pb.ShardDescriptor) SplitOutcome
+	}{
+		{"the production rule", "", DecideSplit},
+		{"a removal ignores the log", violationLostCopy, func(*shardpb.Split, *pb.ShardDescriptor, *pb.ShardDescriptor) SplitOutcome {
+			return SplitDisproved
+		}},
+		{"any child at the key proves the split", violationWrongCommit, func(split *shardpb.Split, owner, latest *pb.ShardDescriptor) SplitOutcome {
+			if owner != nil {
+				split = &shardpb.Split{Generation: split.Generation, Keys: split.Keys, ShardIds: []uint64{owner.Id}}
+			}
+			return DecideSplit(split, owner, latest)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			model := newSplitModel(t)
+			model.hasEarlyMoves, model.decideSplit = true, test.decideSplit
+			stateCount, violation := model.searchStates()
+			actual, _, _ := strings.Cut(violation, "\n")
+			require.Equal(t, test.expected, actual, violation)
+			t.Logf("%d states", stateCount)
+		})
+	}
 }
 
 func TestSplitModelRejectsFaultyRules(t *testing.T) {

@@ -1,11 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"fmt"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/replica"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 // removeDepartedShard is removeShard for a replica that has left its shard. Release 0.1.0 moved a parent before a quorum held
@@ -22,21 +21,14 @@ func (store *Store) removeDepartedShard(local *localShard, latest *pb.ShardDescr
 		return
 	}
 	for _, split := range splits {
-		// Each proposal has shard IDs of its own, so the child proves that this entry was committed.
-		owner := store.options.Routes.Find(split.Keys[0]).GetShard()
-		if owner.GetId() == split.ShardIds[0] && bytes.Equal(owner.Start, split.Keys[0]) {
+		switch shard.DecideSplit(split.Split, store.options.Routes.Find(split.Keys[0]).GetShard(), latest) {
+		case shard.SplitCommitted:
 			local.replica.CommitSplit(split)
 			return
-		}
-		if !disprovesSplit(owner, split) && !disprovesSplit(latest, split) {
+		case shard.SplitUndecided:
 			return
+		case shard.SplitDisproved:
 		}
 	}
 	store.removeShard(local)
-}
-
-// disprovesSplit reports whether other, which is nil or a committed descriptor of another shard than the child, has the first key of
-// split at a later generation. A child continues its parent's generations, and keeps its start key for ever.
-func disprovesSplit(other *pb.ShardDescriptor, split replica.LoggedSplit) bool {
-	return other.GetGeneration() > split.Generation && other.GetKeySpan().ContainsKey(split.Keys[0])
 }
