@@ -2282,7 +2282,9 @@ type ShardDescriptor struct {
 	Replicas            []*ReplicaDescriptor `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaSequence uint32               `protobuf:"varint,6,opt,name=next_replica_sequence,json=nextReplicaSequence,proto3" json:"next_replica_sequence,omitempty"`
 	// The operator's recoveries of the shard and of the shards that it was split from, oldest first.
-	Lineage       []*ShardRecovery `protobuf:"bytes,7,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []*ShardRecovery `protobuf:"bytes,7,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// If splits at the bounds of holds have created the shard: the shard that they divided, as part of which the purge limit counts it.
+	HoldParentId  uint64 `protobuf:"varint,8,opt,name=hold_parent_id,json=holdParentId,proto3" json:"hold_parent_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2364,6 +2366,13 @@ func (x *ShardDescriptor) GetLineage() []*ShardRecovery {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *ShardDescriptor) GetHoldParentId() uint64 {
+	if x != nil {
+		return x.HoldParentId
+	}
+	return 0
 }
 
 // ShardRecovery identifies an operator's recovery of one shard.
@@ -2839,7 +2848,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x18.tidemark.v1.ReplicaRoleR\x04role\x12\x1f\n" +
 	"\vreplaces_id\x18\x03 \x01(\x04R\n" +
-	"replacesId\"\x8f\x02\n" +
+	"replacesId\"\xb5\x02\n" +
 	"\x0fShardDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2849,7 +2858,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"generation\x12:\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.tidemark.v1.ReplicaDescriptorR\breplicas\x122\n" +
 	"\x15next_replica_sequence\x18\x06 \x01(\rR\x13nextReplicaSequence\x124\n" +
-	"\alineage\x18\a \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\alineage\"\x92\x01\n" +
+	"\alineage\x18\a \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\alineage\x12$\n" +
+	"\x0ehold_parent_id\x18\b \x01(\x04R\fholdParentId\"\x92\x01\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_start\x18\x02 \x01(\fR\n" +

@@ -46,9 +46,9 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 		done(newInvalidError(format, arguments...))
 	}
 	parts := service.divideByShard(spans)
-	switch {
-	case len(parts) > int(settings.MaxShardCount):
-		refuse("the purge overlaps %d shards, above the limit of %d; %s", len(parts), settings.MaxShardCount, overrideAdvice)
+	switch shardCount := countShards(parts); {
+	case shardCount > int(settings.MaxShardCount):
+		refuse("the purge overlaps %d shards, above the limit of %d; %s", shardCount, settings.MaxShardCount, overrideAdvice)
 		return
 	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", service.options.NodeID))
@@ -78,6 +78,15 @@ func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done
 			}
 		})
 	})
+}
+
+// countShards returns the number of shards of parts as it would be without the splits of holds, which say nothing of a span's size.
+func countShards(parts []shardPart) int {
+	shardIDs := map[uint64]bool{}
+	for _, part := range parts {
+		shardIDs[cmp.Or(part.route.GetShard().GetHoldParentId(), part.route.GetShard().GetId())] = true
+	}
+	return len(shardIDs)
 }
 
 func (service *Service) divideByShard(spans []*pb.Span) (parts []shardPart) {

@@ -161,7 +161,7 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 		done(pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "shard %d cannot split while the disk of a replica is full", replica.shardID))
 		return
 	}
-	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys}
+	split := &shardpb.Split{Generation: replica.state.Descriptor.Generation, Keys: keys, IsAtHoldBounds: replica.state.GCPolicy.HasHoldBounds(keys)}
 	for _, id := range shardIDs {
 		split.ShardIds = append(split.ShardIds, uint64(id))
 	}

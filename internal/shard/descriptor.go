@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +35,7 @@ func (state *State) makeNextDescriptor() *pb.ShardDescriptor {
 	current := state.Descriptor
 	return &pb.ShardDescriptor{
 		Id: current.Id, Start: current.Start, End: current.End, Generation: current.Generation + 1,
-		Replicas: current.Replicas, NextReplicaSequence: current.NextReplicaSequence, Lineage: current.Lineage,
+		Replicas: current.Replicas, NextReplicaSequence: current.NextReplicaSequence, Lineage: current.Lineage, HoldParentId: current.HoldParentId,
 	}
 }
 
@@ -93,6 +94,9 @@ func (machine *Machine) applySplit(split *shardpb.Split) ([]*Machine, error) {
 		child := machine.state.clipTo(keyspan.Span{Start: bounds[index+1], End: bounds[index+2]})
 		child.Descriptor.Id, child.AppliedIndex, child.AppliedTerm = shardID, InitialIndex, InitialTerm
 		child.Receipts, child.PendingSplits = nil, nil
+		if child.Descriptor.HoldParentId = 0; split.IsAtHoldBounds {
+			child.Descriptor.HoldParentId = cmp.Or(parent.Descriptor.HoldParentId, parent.Descriptor.Id)
+		}
 		specs = append(specs, makeTreeSpec(replicaID, child, &machine.results))
 	}
 	machine.stageSegments()

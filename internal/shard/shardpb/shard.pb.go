@@ -1052,11 +1052,13 @@ func (x *HoldRecord) GetRemainingNanoseconds() int64 {
 type Split struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The generation that the shard must have.
-	Generation    uint64   `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	ShardIds      []uint64 `protobuf:"varint,3,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64   `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Keys       [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	ShardIds   []uint64 `protobuf:"varint,3,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// Every key is a bound of a hold, so the new shards get a hold_parent_id.
+	IsAtHoldBounds bool `protobuf:"varint,4,opt,name=is_at_hold_bounds,json=isAtHoldBounds,proto3" json:"is_at_hold_bounds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -1108,6 +1110,13 @@ func (x *Split) GetShardIds() []uint64 {
 		return x.ShardIds
 	}
 	return nil
+}
+
+func (x *Split) GetIsAtHoldBounds() bool {
+	if x != nil {
+		return x.IsAtHoldBounds
+	}
+	return false
 }
 
 // FinishSplit records that a quorum holds each child of the pending split.
@@ -2616,13 +2625,14 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"HoldRecord\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x123\n" +
-	"\x15remaining_nanoseconds\x18\x03 \x01(\x03R\x14remainingNanoseconds\"X\n" +
+	"\x15remaining_nanoseconds\x18\x03 \x01(\x03R\x14remainingNanoseconds\"\x83\x01\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1b\n" +
-	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\"#\n" +
+	"\tshard_ids\x18\x03 \x03(\x04R\bshardIds\x12)\n" +
+	"\x11is_at_hold_bounds\x18\x04 \x01(\bR\x0eisAtHoldBounds\"#\n" +
 	"\vFinishSplit\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\"\xa0\x01\n" +
 	"\x0eChangeReplicas\x12\x1e\n" +

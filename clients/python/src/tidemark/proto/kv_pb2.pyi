@@ -405,7 +405,7 @@ class ReplicaDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., role: _Optional[_Union[ReplicaRole, str]] = ..., replaces_id: _Optional[int] = ...) -> None: ...
 
 class ShardDescriptor(_message.Message):
-    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence", "lineage")
+    __slots__ = ("id", "start", "end", "generation", "replicas", "next_replica_sequence", "lineage", "hold_parent_id")
     ID_FIELD_NUMBER: _ClassVar[int]
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
@@ -413,6 +413,7 @@ class ShardDescriptor(_message.Message):
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
     NEXT_REPLICA_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    HOLD_PARENT_ID_FIELD_NUMBER: _ClassVar[int]
     id: int
     start: bytes
     end: bytes
@@ -420,7 +421,8 @@ class ShardDescriptor(_message.Message):
     replicas: _containers.RepeatedCompositeFieldContainer[ReplicaDescriptor]
     next_replica_sequence: int
     lineage: _containers.RepeatedCompositeFieldContainer[ShardRecovery]
-    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ...) -> None: ...
+    hold_parent_id: int
+    def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ..., hold_parent_id: _Optional[int] = ...) -> None: ...
 
 class ShardRecovery(_message.Message):
     __slots__ = ("epoch", "shard_start", "replaced_epochs", "kept_through")
