@@ -12,7 +12,7 @@ Without the prepared write, the threshold advanced and no table held the row, bu
 That showed only if the leaderships had moved shortly before the quorum was lost.
 
 **Cause:** A prepared write may commit at any later timestamp, so `advanceGC` keeps the whole shard's threshold below it until its home shard
-decides. Why the log segments stayed was not traced; a node's shards share its log.
+decides. The log segments stayed behind an uncommitted entry, which the store now copies forward.
 
 **What is left:** No fix was attempted, for lack of time.
 

@@ -104,7 +104,7 @@ func (test *crashTest) runRandomOperation() {
 	case choice < 74:
 		group.ReleaseCache(test.random.Uint64N(group.GetLastIndex() + 2))
 	case choice < 75:
-		group.Rewrite()
+		group.Rewrite(getSegmentWatermark)
 	case choice < 76:
 		test.log.Rotate()
 	case choice < 77:

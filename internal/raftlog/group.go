@@ -176,9 +176,9 @@ func (group *Group) CommitAndTruncate(index uint64) {
 	group.Truncate(index)
 }
 
-// Rewrite appends the group's entries again, so that they stop pinning their segments. They keep
-// the lowest timestamp of those segments.
-func (group *Group) Rewrite() {
+// Rewrite appends the group's entries again, so that they stop pinning their segments. Each keeps the lowest
+// timestamp of its segment, unless getWatermark returns a higher one for the entry and that timestamp.
+func (group *Group) Rewrite(getWatermark func(raft.Entry, hlc.Timestamp) hlc.Timestamp) {
 	if len(group.slots) == 0 {
 		return
 	}
@@ -187,8 +187,9 @@ func (group *Group) Rewrite() {
 		return // GetEntries has reported it.
 	}
 	lowestTimestamp := hlc.MaxTimestamp
-	for _, location := range group.slots {
-		lowestTimestamp = min(lowestTimestamp, group.log.getSegment(location.segment).own.lowestTimestamp)
+	for index, location := range group.slots {
+		segmentTimestamp := group.log.getSegment(location.segment).own.lowestTimestamp
+		lowestTimestamp = min(lowestTimestamp, max(segmentTimestamp, getWatermark(entries[index], segmentTimestamp)))
 	}
 	group.log.stats.RewrittenCount += uint64(len(entries))
 	syncedIndex := group.GetSyncedIndex()

@@ -14,7 +14,7 @@ func TestSyncedIndexCountsRewrittenButNotReplacedEntries(t *testing.T) {
 	harness.appendSynced(group, "first")
 	harness.appendSynced(group, "second")
 	group.Append([]raft.Entry{makeEntry(3, 1, "unsynced")}, HardState{Term: 1}, 0)
-	group.Rewrite()
+	group.Rewrite(getSegmentWatermark)
 	require.EqualValues(t, 2, group.GetSyncedIndex())
 	group.Append([]raft.Entry{makeEntry(2, 2, "replaced")}, HardState{Term: 2}, 0)
 	require.EqualValues(t, 1, group.GetSyncedIndex())

@@ -226,6 +226,14 @@ func (log *Log) IsPinnedBelow(timestamp hlc.Timestamp) bool {
 	return oldest >= 0 && oldest < len(log.segments)-1 && log.segments[oldest].own.lowestTimestamp < timestamp
 }
 
+// GetPinnedSegmentAge returns the age of the segment of GetPinningGroups, or zero if that is not sealed.
+func (log *Log) GetPinnedSegmentAge() time.Duration {
+	if oldest := log.findOldestPinnedIndex(); oldest >= 0 && oldest < len(log.segments)-1 {
+		return log.options.Loop.GetMonotonicTime() - log.segments[oldest].creationTime
+	}
+	return 0
+}
+
 // GetPinningGroups returns the groups that have entries in the oldest segment that has any.
 func (log *Log) GetPinningGroups() []Pin {
 	oldest := log.findOldestPinnedIndex()

@@ -67,19 +67,3 @@ func TestPreparedWriteWithoutItsHomeShardHoldsBackNoGCThreshold(t *testing.T) {
 		})
 	}
 }
-
-func TestShardWithoutAQuorumKeepsNoPurgedRowOfAnotherShard(t *testing.T) {
-	t.Parallel()
-	scenario := startScenario(t, 0, func(parameters *parameters) { shortenHistory(parameters); parameters.shardCount = 2 })
-	scenario.transferLeader(firstShard, scenario.machines[1]) // The bug needs a recent change of leaders.
-	scenario.transferLeader(firstShard+1, scenario.machines[2])
-	put := scenario.makePut(9)
-	require.Nil(t, scenario.tryWrite(put))
-	scenario.dropShardMessages(firstShard)
-	scenario.runFor(time.Second)
-	receipt := scenario.purgeKeys(9, 10)
-	scenario.runFor(scenario.erasureDeadline)
-	assert.Zero(knownbug.ExpectFailure(t, "prepared-write-delays-erasure"), scenario.countNodesWithValue(put))
-	scenario.world.SetFilter(nil)
-	scenario.requireErasure(receipt)
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/raftlog"
+	"github.com/wilvane/tidemark/internal/shard"
 )
 
 const (
@@ -190,18 +191,21 @@ func (store *Store) truncateLog() {
 		if previous != nil && !store.log.IsPinnedBelow(target) {
 			break
 		}
-		store.releasePins(pins, logBytes, waitsForFollowers, isUrgent)
+		store.releasePins(pins, logBytes, waitsForFollowers, isUrgent, isOld)
 		previous = pins
 	}
 }
 
 // releasePins truncates each group of pins that can be, and prepares that for the others.
-func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFollowers, isUrgent bool) {
+func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFollowers, isUrgent, isOld bool) {
 	// Rewrites are limited to half of the log's writes, so that they cannot sustain themselves.
 	now, writtenBytes := store.options.Loop.GetMonotonicTime(), store.log.GetStats().WrittenBytes
 	mayRewrite := logBytes > store.options.Budgets.LogBytes && writtenBytes >= store.maintenance.nextRewriteBytes
+	// A rewritten value keeps the log old, so the age of its new segment separates two rewrites for erasure.
+	// Kept logs and nodes with kept files get none: an absent segment or manifest that returns must still join the log.
+	isErasureDue := isOld && store.log.GetPinnedSegmentAge() >= store.getErasureSlack() && !store.hasKeptFiles()
 	rewriteGroup := func(group *raftlog.Group) {
-		group.Rewrite()
+		group.Rewrite(shard.GetEntryWatermark)
 		store.maintenance.nextRewriteBytes = max(store.maintenance.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
 	}
 	for _, pin := range pins {
@@ -220,8 +224,8 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 				if !pinning.IsCheckpointing() && (isUrgent || store.reserveCheckpointSlot(now)) {
 					pinning.RequestCheckpoint()
 				}
-			} else if mayRewrite && checkpointIndex == commitIndex {
-				// A shard without a quorum would otherwise pin the segment for as long as others write.
+			} else if (mayRewrite || isErasureDue) && checkpointIndex == commitIndex {
+				// A shard without a quorum would otherwise keep this segment and all later ones, with the entries of other shards.
 				group.CommitAndTruncate(checkpointIndex)
 				rewriteGroup(group)
 			}
