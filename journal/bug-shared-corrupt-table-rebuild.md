@@ -1,6 +1,6 @@
-# Replicas that share a corrupt table are not rebuilt on a disk that cannot hold them twice
+# Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the storage fixes. `128b67c` has it too.
 
@@ -8,10 +8,13 @@ State: open
 a table, which was then damaged. Neither replica was rebuilt in the 45 s observed, so both shards tolerated one failure fewer. Without the
 split, the rebuild took 3 s.
 
-**Cause:** `DiscardTables` [makes room for a snapshot](bug-corrupt-rebuild-space.md) by removing only tables with one reference. Each corrupt
-replica keeps the table for the other.
+**Cause:** `DiscardTables` [made room for a snapshot](bug-corrupt-rebuild-space.md) by removing only tables with one reference. Each corrupt
+replica kept the table for the other.
 
-**What is left:** No fix was attempted, for lack of time. A table could be removed once every checkpoint that refers to it belongs to a
-corrupt replica for which a leader has offered a snapshot.
+**Fix:** A table is removed once every checkpoint that has it belongs to a corrupt replica for which a leader's snapshot has found the disk full.
+A table that a running replica shares stays. The disk then has to hold the corrupt part twice, as for [any follower](bug-snapshot-needs-disk-space.md).
 
-**Test:** `TestReplicasThatShareACorruptTableAreRebuiltOnADiskThatHoldsThemOnce` in `internal/store`.
+**Tests:** `TestReplicasThatShareACorruptTableAreRebuiltOnADiskThatHoldsThemOnce` and `TestSharedCorruptTableStaysUntilEachOfItsShardsHasALeader` in `internal/store`.
+On five processes, with a shared table of 59 MiB and 20 MiB free, both replicas were rebuilt within 2 s, and before not in 30 s (one run each).
+
+**Cost:** The readable parts of the shared table are gone before its replacements have arrived.

@@ -1,18 +1,27 @@
 package lsm
 
 import (
+	"slices"
+
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/table"
 )
 
-// DiscardTables removes the files that only the checkpoint of a shard without an open tree uses. The checkpoint stays,
-// so Open reports the shard as corrupt until a snapshot replaces it.
-func (engine *Engine) DiscardTables(shardID identity.ShardID) error {
+// DiscardTables removes the files of a shard without an open tree, unless a checkpoint outside discardableIDs, which includes
+// shardID, uses them. The checkpoints stay, so Open reports their shards as corrupt until snapshots replace them.
+func (engine *Engine) DiscardTables(shardID identity.ShardID, discardableIDs []identity.ShardID) error {
 	engine.files.removalMutex.Lock()
 	defer engine.files.removalMutex.Unlock()
-	for _, reference := range engine.manifest.GetCheckpoint(uint64(shardID)).GetTables() {
-		if number := table.Number(reference.Number); engine.manifest.GetReferenceCount(number) == 1 && engine.files.markUnusedFile(number) {
-			if err := engine.tables.RemoveTable(number); err != nil {
+	for _, number := range engine.ListTableNumbers(shardID) {
+		// The total is read first, so a checkpoint that a snapshot replaces meanwhile can only keep the file.
+		otherCount := engine.manifest.GetReferenceCount(table.Number(number))
+		for _, id := range discardableIDs {
+			if slices.Contains(engine.ListTableNumbers(id), number) {
+				otherCount--
+			}
+		}
+		if otherCount == 0 && engine.files.markUnusedFile(table.Number(number)) {
+			if err := engine.tables.RemoveTable(table.Number(number)); err != nil {
 				return err
 			}
 		}

@@ -19,7 +19,7 @@ func (tree *Tree) GetMetadataSegments() []*MetadataSegment { return tree.metadat
 // JoinMetadata returns the concatenation of the checkpoint's segments and its metadata.
 func (reader *SnapshotReader) JoinMetadata() []byte {
 	var parts [][]byte
-	for _, segment := range reader.base.record.MetadataSegments {
+	for _, segment := range reader.checkpoint.segments {
 		parts = append(parts, segment.Data)
 	}
 	return slices.Concat(append(parts, reader.GetMetadata())...)

@@ -248,7 +248,10 @@ func (model *model) splitShard(shard *modelShard) error {
 }
 
 func copySnapshot(source *Tree, destination *Engine, chunkBytes int) (*Tree, error) {
-	reader := source.OpenSnapshot()
+	return copyFromReader(source, source.OpenSnapshot(), destination, chunkBytes)
+}
+
+func copyFromReader(source *Tree, reader *SnapshotReader, destination *Engine, chunkBytes int) (*Tree, error) {
 	defer reader.Close()
 	writer := destination.NewSnapshotWriter(TreeSpec{source.shardID, source.replicaID + 1, reader.GetSpan(), reader.GetMetadata()})
 	defer writer.Abort()
@@ -265,9 +268,13 @@ func copySnapshot(source *Tree, destination *Engine, chunkBytes int) (*Tree, err
 	return writer.Install()
 }
 
-// installSnapshot replaces a shard with a snapshot of its own last checkpoint, and replays the log.
+// installSnapshot replaces a shard with a snapshot of its own last checkpoint, published or not, and replays the log.
 func (model *model) installSnapshot(shard *modelShard) error {
-	tree, err := copySnapshot(shard.tree, model.engine, 1<<model.random.IntN(16))
+	openSnapshot := shard.tree.OpenSnapshot
+	if shard.checkpoint != nil && shard.checkpointCount%2 == 0 {
+		openSnapshot = shard.checkpoint.OpenSnapshot
+	}
+	tree, err := copyFromReader(shard.tree, openSnapshot(), model.engine, 1<<model.random.IntN(16))
 	if err != nil {
 		return err
 	}

@@ -30,9 +30,11 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// SnapshotReader streams a published checkpoint. Its methods must not overlap.
+// SnapshotReader streams a checkpoint. Its methods must not overlap.
 type SnapshotReader struct {
+	// base has the tables, and checkpoint the rest.
 	base       *version
+	checkpoint Checkpoint
 	tombstones []tombstone.Tombstone
 	entries    *garbageFilter
 	sequence   uint64
@@ -45,24 +47,39 @@ func (tree *Tree) OpenSnapshot() *SnapshotReader {
 	if view == nil {
 		return nil
 	}
-	return &SnapshotReader{base: view.version}
+	base := view.version
+	return &SnapshotReader{base: base, checkpoint: Checkpoint{
+		metadata: base.record.Metadata, segments: base.record.MetadataSegments, gcThreshold: base.gcThreshold, tombstones: base.published,
+	}}
+}
+
+// OpenSnapshot is Tree.OpenSnapshot for the tree's latest checkpoint, which is unpublished. It reads the frozen write
+// buffers instead of their table. The call must not overlap Publish, but the reading may.
+func (checkpoint *Checkpoint) OpenSnapshot() *SnapshotReader {
+	reader := checkpoint.tree.OpenSnapshot()
+	if reader != nil {
+		reader.checkpoint = *checkpoint
+	}
+	return reader
 }
 
 // GetMetadata returns the checkpoint's metadata.
-func (reader *SnapshotReader) GetMetadata() []byte { return reader.base.record.Metadata }
+func (reader *SnapshotReader) GetMetadata() []byte { return reader.checkpoint.metadata }
 
 // GetSpan returns the checkpoint's span.
 func (reader *SnapshotReader) GetSpan() keyspan.Span { return reader.base.span }
 
 // ReadChunk returns the next chunk in a new slice. It exceeds maxBytes by at most one entry or tombstone.
 func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
-	base := reader.base
+	base, checkpoint := reader.base, &reader.checkpoint
 	if reader.isClosed {
 		return nil, false, errors.New("read snapshot: the reader is closed")
 	}
 	if reader.entries == nil {
-		reader.tombstones = listTombstonesAbove(base.published, base.gcThreshold)
-		reader.entries = openGarbageFilter(mergeInput{tables: base.tables, tombstones: base.published, span: base.span, timestamp: base.gcThreshold}, nil)
+		reader.tombstones = listTombstonesAbove(checkpoint.tombstones, checkpoint.gcThreshold)
+		reader.entries = openGarbageFilter(mergeInput{
+			buffers: checkpoint.buffers, tables: base.tables, tombstones: checkpoint.tombstones, span: base.span, timestamp: checkpoint.gcThreshold,
+		}, nil)
 	}
 	var rawBytes uint64
 	for _, live := range base.tables {
@@ -70,7 +87,7 @@ func (reader *SnapshotReader) ReadChunk(maxBytes int) (chunk []byte, isLast bool
 	}
 	chunk = append(make([]byte, 4, chunkHeaderBytes+min(uint64(maxBytes), 2*rawBytes)), snapshotVersion, chunkEntries)
 	chunk = binary.LittleEndian.AppendUint64(chunk, reader.sequence)
-	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(base.gcThreshold))
+	chunk = binary.LittleEndian.AppendUint64(chunk, uint64(checkpoint.gcThreshold))
 	if len(reader.tombstones) > 0 {
 		chunk = reader.appendTombstones(chunk, maxBytes)
 		chunk[5] = chunkTombstones

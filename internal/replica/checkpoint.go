@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard"
 )
 
@@ -40,6 +41,19 @@ func (replica *Replica) RequestCheckpoint() {
 		replica.checkpoint.isRequested = true
 		replica.checkpoint.startCheckpoint()
 	}
+}
+
+// GetSnapshotSource returns the function that opens a snapshot with the current descriptor, or nil if that takes a new
+// checkpoint. One that waits for disk space is read from memory: its state is committed, and its floor is durable.
+func (replica *Replica) GetSnapshotSource() (openSnapshot func() *lsm.SnapshotReader) {
+	generation, failed := replica.state.Descriptor.Generation, replica.checkpoint.failed
+	switch {
+	case replica.checkpoint.published.Descriptor.Generation == generation:
+		return replica.machine.GetTree().OpenSnapshot
+	case failed != nil && failed.State.Descriptor.Generation == generation:
+		return failed.OpenSnapshot
+	}
+	return nil
 }
 
 // AdvanceCheckpoint prepares a snapshot for a peer that needs the entry at index. committedTerm is zero unless the peer

@@ -169,6 +169,11 @@ func (checkpoint *Checkpoint) Publish() error {
 	return checkpoint.checkpoint.Publish()
 }
 
+// OpenSnapshot streams the machine's latest checkpoint, whose Publish has found the disk full.
+func (checkpoint *Checkpoint) OpenSnapshot() *lsm.SnapshotReader {
+	return checkpoint.checkpoint.OpenSnapshot()
+}
+
 // ReadCheckpointState returns the state that a checkpoint's metadata holds.
 func ReadCheckpointState(metadata []byte) (*State, error) {
 	decoded, err := DecodeMetadata(metadata)

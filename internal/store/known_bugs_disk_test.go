@@ -85,10 +85,7 @@ func TestReplicasThatShareACorruptTableAreRebuiltOnADiskThatHoldsThemOnce(t *tes
 		return child.IsVerified && damaged.isVerified()
 	}
 	cluster.world.RunFor(5 * time.Second)
-	assert.True(knownbug.ExpectFailure(t, "shared-corrupt-table-rebuild"), areBothVerified())
-
-	require.NoError(t, damaged.fileSystem.Remove("/data/filler"))
-	cluster.waitUntil("the rebuild", time.Minute, areBothVerified)
+	require.True(t, areBothVerified())
 }
 
 func TestNodeStartsWithAnUnreadableFile(t *testing.T) {

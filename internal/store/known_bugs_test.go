@@ -66,11 +66,11 @@ func TestReplicaMovesOffFullDisks(t *testing.T) {
 		leader.store.AddReplica(testShardID, info.Descriptor.Generation, 6, replaced, func(failure *pb.Error) { require.Nil(t, failure) })
 	})
 	cluster.world.RunFor(time.Minute)
-	assert.True(knownbug.ExpectFailure(t, "snapshot-needs-disk-space"), cluster.nodes[5].isVerified())
-	for _, node := range cluster.nodes[:5] {
-		require.NoError(t, node.fileSystem.Remove("/data/filler"))
-	}
-	cluster.waitUntil("the move ends", time.Minute, cluster.nodes[5].isVerified)
+	require.True(t, cluster.nodes[5].isVerified())
+	moved := cluster.nodes[5].getDescriptor(testShardID)
+	require.True(t, moved.FindReplica(6).IsVoter())
+	require.Nil(t, moved.FindReplica(replaced.GetNode()))
+	cluster.requireValueOnReplica(cluster.nodes[5], "unflushed", cluster.sendToLeader(cluster.makeDelete("first")).Write.CommitTimestamp, "value")
 }
 
 func TestNodeOutlastsADiskThatAnotherProgramHasFilled(t *testing.T) {

@@ -31,6 +31,7 @@ func (store *Store) openReplica(machine *shard.Machine) (*localShard, error) {
 	}
 	local := store.reserveShard(opened.GetShardID(), opened.GetID(), opened.GetState().Descriptor.GetKeySpan())
 	local.replica, local.corruption, local.stoppedDescriptor, local.keptLog, local.needsCompaction = opened, nil, nil, nil, true
+	local.mayDiscardTables = false
 	return local, nil
 }
 

@@ -202,8 +202,14 @@ func (store *Store) discardCorruptTables(id identity.ShardID) {
 	if local == nil || local.corruption == nil || local.isBusy {
 		return
 	}
-	local.isBusy = true
-	store.runTask(env.TaskFlush, func() error { return store.engine.DiscardTables(id) }, func(err error) {
+	local.isBusy, local.mayDiscardTables = true, true
+	var discardableIDs []identity.ShardID
+	for other := range store.listShards() {
+		if other.mayDiscardTables {
+			discardableIDs = append(discardableIDs, other.id)
+		}
+	}
+	store.runTask(env.TaskFlush, func() error { return store.engine.DiscardTables(id, discardableIDs) }, func(err error) {
 		if local.isBusy = false; err != nil {
 			store.options.Logger.Error("cannot remove the tables of a corrupt replica", "shard", id, "error", err)
 		}

@@ -97,13 +97,12 @@ func (store *Store) startSnapshots() {
 		case !store.isSnapshotNeeded(transfer):
 			transfer.isStarted = true
 			store.retireSnapshot(transfer, false)
-		case leader.GetCheckpointState().Descriptor.Generation != leader.GetState().Descriptor.Generation:
+		case leader.GetSnapshotSource() == nil:
 			leader.RequestCheckpoint()
 		case outgoing.runningCount < cmp.Or(store.options.Budgets.SnapshotCount, maxRunningSnapshotCount):
 			outgoing.runningCount++
-			tree := leader.GetMachine().GetTree()
-			erasedThrough := tree.GetErasedThrough()
-			transfer.isStarted, transfer.reader = true, tree.OpenSnapshot()
+			erasedThrough, openSnapshot := leader.GetMachine().GetTree().GetErasedThrough(), leader.GetSnapshotSource()
+			transfer.isStarted, transfer.reader = true, openSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
 				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,

@@ -113,6 +113,8 @@ type localShard struct {
 	stoppedDescriptor *pb.ShardDescriptor
 	// keptLog is nil unless the shard is corrupt.
 	keptLog *keptLog
+	// mayDiscardTables is set once a leader's snapshot for the corrupt replica has found the disk full.
+	mayDiscardTables bool
 	// peers are the replicas that a corrupt one knew of when it stopped.
 	peers []*pb.ReplicaDescriptor
 	// isBusy is set while tasks close, replace or remove its files.
