@@ -53,9 +53,9 @@ func (tracker *operationTracker) advanceAge() {
 	tracker.peakAges[0] = max(tracker.peakAges[0], tracker.age)
 }
 
-// getFlushDelay returns by how much the tables' volume exceeds maxBurstDelay. It uses the peak age, because equally slow
+// getTableDelay returns by how much the tables' volume exceeds maxBurstDelay. It uses the peak age, because equally slow
 // nodes have their slow operations at different times, and would otherwise pass their leaderships around.
-func (store *Store) getFlushDelay() time.Duration {
+func (store *Store) getTableDelay() time.Duration {
 	return max(slices.Max(store.volumes.operations.peakAges[:])-maxBurstDelay, store.getPauseDelay())
 }
 

@@ -191,9 +191,9 @@ func (store *Store) Close() error {
 }
 
 // GetSyncDelay returns the age of the log write in progress, plus the time for those that wait. The tables may
-// be on another volume, so a flush that holds up the applies counts too.
+// be on another volume, so their delay counts too.
 func (store *Store) GetSyncDelay() time.Duration {
-	return max(store.log.EstimateBacklogDelay(), store.getFlushDelay())
+	return max(store.log.EstimateBacklogDelay(), store.getTableDelay())
 }
 
 // recoverReplicas opens the replicas of the manifest, or creates the initial ones.
