@@ -135,64 +135,57 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
-| [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | open |
-| [A corrupt child of a given-up split is never removed](bug-corrupt-child-remains.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
-| [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
-| [A node cannot start if its manifest is larger than its free space](bug-full-disk-manifest-restart.md) | open |
-| [A voter that a given-up move had erased is not rebuilt](bug-given-up-move-erased-voter.md) | open |
-| [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | open |
-| [Import restores rows whose deletion left no receipt in the cluster](bug-import-restores-deleted-rows.md) | open |
-| [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
-| [A shard stays in the joint configuration of a finished move, and recover does not help](bug-joint-configuration-stall.md) | open |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
-| [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | open |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [A shard without a quorum delays the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | open |
-| [Replicas of two recoveries that did not know each other can wait for the operator](bug-recovery-conflict-unresolved.md) | open |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
-| [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | open |
 | [A restart between the snapshots of a parent and its child makes the child Unproven](bug-restart-between-split-snapshots.md) | open |
-| [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | open |
-| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | open |
 | [Erasure waits while several links are cut and no voter reaches all replicas](bug-several-cut-links.md) | open |
 | [Replicas that share a corrupt table are not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | open |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [A replica cannot be moved or rebuilt from a leader whose disk is completely full](bug-snapshot-needs-disk-space.md) | open |
-| [A shard that splits while its leader's tables volume is stalled stays down](bug-split-on-stalled-tables.md) | open |
+| [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
-| [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | open |
-| [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
-| [A replica that release 0.1.0 moved away is erased without its logged split](bug-upgraded-split-erased.md) | open |
-| [A file that was absent for one start erased the intact log](bug-absent-file-erases-log.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
-| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | partly fixed |
+| [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
+| [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
+| [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
 | [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
-| [A failed purge with a seal left its spans sealed and its rows in place](bug-known-partial-seal.md) | partly fixed |
+| [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
 | [Without the directory, a restarted voter refused the child of a split that it had missed](bug-missed-child-directory.md) | partly fixed |
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
+| [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
+| [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
+| [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
+| [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
 | [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
 | [One dead node and two reboots stop a shard, although four nodes run](bug-known-two-reboots.md) | unfixable |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | unfixable |
+| [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
+| [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | unfixable |
 | [A receipt stays erased while a restored disk that never reported holds the rows](bug-unreported-restored-disk.md) | unfixable |
 | [An abandoned purge with a seal removed the rows written since](bug-abandoned-sealed-purge.md) | fixed |
+| [A named purge that was refused after an abort kept its name and cutoff](bug-aborted-purge-keeps-name.md) | fixed |
+| [A file that was absent for one start erased the intact log](bug-absent-file-erases-log.md) | fixed |
+| [An advertised address kept a trailing carriage return](bug-advertise-whitespace.md) | fixed |
 | [No alert preceded the expiry of an authority](bug-authority-expiry-metric.md) | fixed |
 | [A blocked standard error stopped the node](bug-blocked-standard-error.md) | fixed |
 | [A hold or administration call took effect after its caller's revocation](bug-call-after-revocation.md) | fixed |
@@ -202,10 +195,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
 | [One recovery gave up a split and also recovered its child](bug-child-survives-given-up-split.md) | fixed |
 | [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
+| [After a `recover`, Go clients could freeze a shard's route](bug-client-stuck-after-recover.md) | fixed |
 | [A long round trip gave no clock reference](bug-clock-round-trip.md) | fixed |
 | [The console shows old, missing or wrong information](bug-console-false-reports.md) | fixed |
+| [A corrupt child of a given-up split was never removed](bug-corrupt-child-remains.md) | fixed |
 | [A corrupt replica is never rebuilt on a disk that cannot hold it twice](bug-corrupt-rebuild-space.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](bug-cutoff-behind-writes.md) | fixed |
+| [A damaged replica made an earlier recovery replace a later one](bug-damaged-replica-changes-history.md) | fixed |
 | [`debug` commands failed on a read-only mount](bug-debug-read-only-mount.md) | fixed |
 | [`debug table` passed corrupt filter blocks](bug-debug-table-filters.md) | fixed |
 | [A decommission is accepted although the only spare node has no space](bug-decommission-ignores-full.md) | fixed |
@@ -220,9 +216,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A refused change of seals or holds had been applied](bug-denied-seal-applied.md) | fixed |
 | [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
 | [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
+| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
 | [A volume that was detached from a running node cost it its log](bug-detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
+| [`node drain` and `status` count a voter whose disk takes no log entries](bug-drain-counts-full-disk.md) | fixed |
 | [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
+| [An empty `value_hex` replaced a line's value by nothing](bug-empty-hex-drops-value.md) | fixed |
 | [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
 | [A node with two empty volumes recorded no loss](bug-empty-volumes-undetected.md) | fixed |
 | [One wrong clock let an earlier recovery replace a later one](bug-epoch-wrong-clock.md) | fixed |
@@ -231,12 +230,20 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The time of erasure moves past the deadline after an outage](bug-erasure-time-regression.md) | fixed |
 | [An export to a closed pipe kept its hold](bug-export-closed-pipe.md) | fixed |
 | [A failed resume corrupted a running export](bug-export-concurrent-resume.md) | fixed |
+| [A power loss could remove a finished export](bug-export-directory-unsynced.md) | fixed |
 | [An export lost its hold with its one endpoint](bug-export-hold-one-endpoint.md) | fixed |
+| [A running export recreated its released hold](bug-export-recreates-hold.md) | fixed |
+| [A silent leader misdated an export](bug-export-silent-leader.md) | fixed |
+| [A simulated fault outlasted the end of the faults](bug-extension-outlasts-faults.md) | fixed |
+| [Three wrong clocks of a large cluster set a restarted node's time](bug-first-clocks-of-large-cluster.md) | fixed |
 | [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
 | [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
+| [A node could not start if its manifest was larger than its free space](bug-full-disk-manifest-restart.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
+| [A voter that a given-up move had erased was not rebuilt](bug-given-up-move-erased-voter.md) | fixed |
+| [A catalog of a given-up history refused a voter of the recovered shard](bug-given-up-removal-trusted.md) | fixed |
 | [Tokens that a recovery gave up refused later drains and transfers](bug-given-up-tokens.md) | fixed |
 | [A large Go batch got a late cutoff](bug-go-late-cutoff.md) | fixed |
 | [A gRPC purge at a paused node got a late cutoff](bug-grpc-paused-cutoff.md) | fixed |
@@ -250,44 +257,58 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Any user could starve holds, exports and revocations](bug-hold-release-contention.md) | fixed |
 | [hold release ended a hold after it had reported a failure](bug-hold-release-reported-unapplied.md) | fixed |
 | [Holds let a tenant create shards without limit](bug-hold-shard-count.md) | fixed |
+| [Holds on 32 channels made the cluster refuse every purge of their tenant](bug-holds-exceed-shard-limit.md) | fixed |
 | [Commands used HTTPS_PROXY](bug-https-proxy.md) | fixed |
+| [A leader whose tables device hangs keeps its shard, and gets fail](bug-hung-tables-reads.md) | fixed |
 | [An export of an idle span was misdated](bug-idle-export-timestamp.md) | fixed |
 | [The recipe for a consistent export could read the past](bug-idle-read-timestamp.md) | fixed |
 | [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
 | [An import's error for a bad line omitted the rows that a seal had refused](bug-import-bad-line-hides-seal.md) | fixed |
+| [An import kept the rows of a purge whose cutoff preceded the export](bug-import-early-cutoff-survives.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |
 | [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
 | [Undoing an import's write deleted a live row](bug-import-overwrite-deletes-live.md) | fixed |
+| [An import counted undone rows of a repeated key as imported](bug-import-repeated-key-count.md) | fixed |
 | [A row that an import restored survived a second purge](bug-import-restore-survives-purge.md) | fixed |
+| [Import restored rows that a point delete had removed](bug-import-restores-point-deleted.md) | fixed |
 | [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
 | [An import offered to skip rows that a seal had refused](bug-import-skip-rows-hides-sealed.md) | fixed |
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
+| [Two overlapping imports kept each other's purged rows](bug-import-two-runs-restore-purged.md) | fixed |
 | [A seal or a short history stopped an import's undo](bug-import-undo-stops-at-seal.md) | fixed |
 | [The undo's own writes could time out unnoticed](bug-import-undo-unknown-outcome.md) | fixed |
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
+| [One crash right after `init` stopped the new cluster](bug-init-one-founder.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
 | [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | fixed |
 | [A paused node that resumed after its copy had served lost a write](bug-known-duplicate-directory.md) | fixed |
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
+| [A failed change of seals, or purge with a seal, was partly applied](bug-known-partial-seal.md) | fixed |
 | [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
 | [On a small disk, puts are refused before the disk alert fires](bug-late-disk-alert.md) | fixed |
+| [Just after a split, a purge passed the size limit](bug-limit-after-split.md) | fixed |
+| [A replica that was behind let a purge pass the size limit](bug-limit-stale-replica.md) | fixed |
 | [After a recovery, a tenant's routes contain a key of another tenant](bug-lineage-reveals-keys.md) | fixed |
 | [A search of purges read far more receipts than its page holds](bug-list-purges-memory.md) | fixed |
 | [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
+| [A local cluster that had used `--recovery-timeout` could not start](bug-local-upgrade-stored-setting.md) | fixed |
 | [Two wrong clocks moved the timestamps ahead for good](bug-minority-clocks.md) | fixed |
 | [A three-node cluster with one node down stops serving when a second restarts](bug-missing-clock-reference.md) | fixed |
 | [A running node did not notice that its tables were gone](bug-missing-table-undetected.md) | fixed |
+| [A move stops a shard whose leader's tables volume is stalled](bug-move-on-stalled-tables.md) | fixed |
 | [The Go client lost a shard whose replicas had all moved](bug-moved-shard-route.md) | fixed |
 | [The rerun of a named batch was refused after a tie](bug-named-rerun-tie.md) | fixed |
 | [Nodes did not find each other after every address changed](bug-new-addresses-start-order.md) | fixed |
 | [The Node.js example sent a purge with a seal without a fence](bug-node-example-unfenced-seal.md) | fixed |
 | [An isolated endpoint failed every purge of the Node.js example](bug-node-isolated-endpoint.md) | fixed |
 | [The Node.js example fixed its cutoff seconds late](bug-node-late-cutoff.md) | fixed |
+| [A Node.js purge with the default cutoff succeeded under the name of a retention purge](bug-node-named-rerun.md) | fixed |
 | [The Node.js example wrote to another cluster](bug-node-other-cluster.md) | fixed |
 | [The Node.js example decoded string keys as base64](bug-node-string-bounds.md) | fixed |
+| [A former leader of the directory expired names by an old retention](bug-old-retention-expires-names.md) | fixed |
 | [A limit of 1,024 open files ends the cluster](bug-open-file-limit.md) | fixed |
 | [Overdue log segments are released one at a time](bug-overdue-segments-released-singly.md) | fixed |
 | [An abandoned transfer logs an entry that no follower can receive](bug-oversized-log-entry.md) | fixed |
@@ -304,22 +325,30 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A Python purge of many spans got a late cutoff](bug-python-late-cutoff.md) | fixed |
 | [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
+| [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](bug-recover-named-purge-not-repeated.md) | fixed |
 | [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](bug-recover-replica-diverges.md) | fixed |
 | [A returning replica overwrote a recovered shard with its snapshot](bug-recover-snapshot-overwrite.md) | fixed |
 | [Nodes kept the directory's records that a recovery had given up](bug-recover-stale-roles.md) | fixed |
+| [A recovery's empty entry gave up committed entries without a new epoch](bug-recovery-empty-entry.md) | fixed |
 | [Two refused drains left the node draining](bug-refused-drain-applied.md) | fixed |
 | [A refused purge kept its name and cutoff](bug-refused-name-claim.md) | fixed |
 | [A refused purge had sealed its spans](bug-refused-purge-seals.md) | fixed |
+| [After a restart, the rows of a released hold stayed readable past their deadline](bug-release-after-restart.md) | fixed |
 | [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | fixed |
 | [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
+| [The rerun of a named purge with an unknown outcome took a later cutoff](bug-rerun-later-cutoff.md) | fixed |
+| [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](bug-restart-forgets-corruption.md) | fixed |
+| [The directory refused every report of a machine that was restored with its memory](bug-restored-memory-reports-refused.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
 | [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
+| [A repeated `role delete` reported a missing role that a node could still honor](bug-role-delete-repeat.md) | fixed |
 | [An escaped path skipped the role check, and monitors could list nodes](bug-role-level-mismatch.md) | fixed |
 | [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
+| [Removing a purge's temporary seal unsealed a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
@@ -328,9 +357,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | fixed |
 | [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
 | [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
+| [`recover` succeeded although no node had the directory](bug-sole-node-directory-table.md) | fixed |
 | [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | fixed |
 | [A process crash just after a split's manifest record made the child Unproven](bug-split-crash-unproven.md) | fixed |
 | [A file of split keys with spaces was refused](bug-split-keys-trailing-space.md) | fixed |
+| [A shard that splits while its leader's tables volume is stalled stays down](bug-split-on-stalled-tables.md) | fixed |
+| [A change of holds through an outdated node restored the old `--history`](bug-stale-history.md) | fixed |
 | [A deposed directory leader listed old holds](bug-stale-hold-list.md) | fixed |
 | [After earlier link faults have healed, one cut link aborts every cross-shard write](bug-stale-relay-bypass.md) | fixed |
 | [A leader whose tables volume stalls keeps its leaderships](bug-stalled-tables.md) | fixed |
@@ -339,6 +371,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A repair never ended if its target's disk filled or stalled](bug-stuck-learner.md) | fixed |
 | [A tenant could not import a file without a header](bug-tenant-import-denied.md) | fixed |
 | [Status asked for nodes that were running instead of naming their loss](bug-three-manifests-status.md) | fixed |
+| [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | fixed |
 | [A quoted tuple element merged keys that are not UTF-8](bug-tuple-invalid-text.md) | fixed |
 | [Large unary requests were buffered without limit](bug-unary-receive-memory.md) | fixed |
 | [Unknown protobuf fields bypassed the write limits](bug-unknown-field-amplification.md) | fixed |
@@ -347,13 +380,16 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A node that lost its manifest held a removed replica before the directory recorded the removal](bug-unrecorded-replica-removal.md) | fixed |
 | [An export of release 0.1.0 could not be resumed](bug-upgrade-export-resume.md) | fixed |
 | [After the upgrade, a corrupt log stopped the node for good](bug-upgraded-log-corruption.md) | fixed |
+| [A replica that release 0.1.0 moved away was erased without its logged split](bug-upgraded-split-erased.md) | fixed |
 | [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |
 | [An estimate that found a corrupt block started no rebuild](bug-usage-unreported-corruption.md) | fixed |
 | [`verify` stopped a node that could not open a table](bug-verify-open-error-exit.md) | fixed |
 | [Abandoned version scans blocked all purges for minutes](bug-version-scan-backlog.md) | fixed |
+| [A put that waited for a purge with a seal was logged at each retry](bug-waiting-put-logged-again.md) | fixed |
 | [Nested holds stop the cluster's watermark](bug-watermark-limit-stall.md) | fixed |
 | [A scan with written_after pays for point-deleted rows every time](bug-written-after-latency.md) | fixed |
 | [A zero timestamp dropped its precondition](bug-zero-timestamp-precondition.md) | fixed |
 | [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
 | [The Go client's bypass of a former leader never expires](bug-client-old-bypass.md) | refuted |
+| [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | refuted |
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](bug-returned-cutoff-refused.md) | refuted |
