@@ -229,6 +229,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 			return err
 		}
 	}
+	if err := store.reserveUnloggedChildren(machines); err != nil {
+		return err
+	}
 	for _, machine := range machines {
 		if _, err := store.openReplica(machine); err != nil {
 			return err
