@@ -97,7 +97,7 @@ func (directory *Directory) checkNewReplica(added store.NewReplica) error {
 		return fmt.Errorf("node %d was removed from the cluster", node)
 	case !isLearner && added.ShardID == identity.DirectoryShardID: // It holds no user rows, and the read below can need its vote.
 		return nil
-	case !isLearner && added.IsSkippedChild: // An intact disk that still held the keys has forgotten no removal and no erasure.
+	case !isLearner && added.IsSkippedChild: // The parent's log would have created it without asking.
 		return nil
 	case isLearner && !IsActive(directory.GetNode(node)):
 		return fmt.Errorf("node %d is being decommissioned", node)

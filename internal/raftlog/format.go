@@ -161,7 +161,8 @@ const (
 	flagHasRejoinTimestamp
 	// flagPadding stands alone, and ends the batch's records.
 	flagPadding
-	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp
+	flagHasPayload
+	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp | flagHasPayload
 )
 
 // Record sets a group's hard state and replaces its entries after PreviousIndex. If the group has
@@ -203,6 +204,9 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	if record.State.RejoinTimestamp != 0 {
 		flags |= flagHasRejoinTimestamp
 	}
+	if record.State.Payload != "" {
+		flags |= flagHasPayload
+	}
 	for _, field := range [...]uint64{
 		flags, uint64(record.Key.ShardID), uint64(record.Key.ReplicaID), record.State.Term, record.State.Vote,
 		record.State.Commit, record.PreviousIndex, record.PreviousTerm,
@@ -211,6 +215,9 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	}
 	if flags&flagHasRejoinTimestamp != 0 {
 		buffer = binary.AppendUvarint(buffer, uint64(record.State.RejoinTimestamp))
+	}
+	if flags&flagHasPayload != 0 {
+		buffer = append(binary.AppendUvarint(buffer, uint64(len(record.State.Payload))), record.State.Payload...)
 	}
 	return binary.AppendUvarint(buffer, uint64(entryCount))
 }
@@ -278,10 +285,13 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 		}
 		record.IsRemoval = flags&flagRemoved != 0
 		record.Key = GroupKey{identity.ShardID(decoder.readNumber()), identity.ReplicaID(decoder.readNumber())}
-		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0, 0}
+		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0, 0, ""}
 		record.PreviousIndex, record.PreviousTerm = decoder.readNumber(), decoder.readNumber()
 		if flags&flagHasRejoinTimestamp != 0 {
 			record.State.RejoinTimestamp = hlc.Timestamp(decoder.readNumber())
+		}
+		if flags&flagHasPayload != 0 {
+			record.State.Payload = string(decoder.readBytes())
 		}
 		record.Entries = record.Entries[:0]
 		for count := decoder.readNumber(); count > 0 && !decoder.isMalformed; count-- {

@@ -62,6 +62,8 @@ type HardState struct {
 	IsVerified bool
 	// RejoinTimestamp is that of the last rejoin that the replica applied while it was verified, or zero.
 	RejoinTimestamp hlc.Timestamp
+	// Payload is empty in the group of a replica. See SetPayload.
+	Payload string
 }
 
 // Stats describes a Log. The counts are cumulative since Open.

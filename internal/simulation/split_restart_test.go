@@ -11,7 +11,6 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/transport"
 )
 
@@ -80,23 +79,71 @@ func TestNodeThatIsKilledAfterInstallingASkippedChildVotesForIt(t *testing.T) {
 	})
 }
 
+// installOnlyParent starts late, which receives nothing after the snapshot of the parent.
+func (scenario *scenario) installOnlyParent(late *machine) {
+	hasSkippedSplit := func() bool {
+		return late.node != nil && len(late.node.Store.GetRoute(firstShard).GetShard().GetEnd()) > 0
+	}
+	scenario.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, _ []byte) bool {
+		return to != late.id || !hasSkippedSplit()
+	})
+	late.scheduleStart(0)
+	require.True(scenario.t, scenario.runUntil(hasSkippedSplit, 10*time.Second))
+}
+
 func TestNodeThatIsKilledBetweenTheSnapshotsOfASplitVotesForTheChild(t *testing.T) {
 	runScenario(t, shrinkLog, func(scenario *scenario) {
 		late := scenario.missSplit()
-		hasSkippedSplit := func() bool {
-			return late.node != nil && len(late.node.Store.GetRoute(firstShard).GetShard().GetEnd()) > 0
-		}
-		scenario.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, _ []byte) bool {
-			return to != late.id || !hasSkippedSplit()
-		})
-		late.scheduleStart(0)
-		require.True(scenario.t, scenario.runUntil(hasSkippedSplit, 10*time.Second))
+		scenario.installOnlyParent(late)
 		late.kill(time.Millisecond)
 		scenario.world.SetFilter(nil)
 		scenario.runFor(10 * time.Second)
 		scenario.putKey(1, 1)
-		assert.NoError(knownbug.ExpectFailure(scenario.t, "restart-between-split-snapshots"), scenario.tryPutUnlessWaiting(9, childShard, unprovenReason))
+		assert.NoError(scenario.t, scenario.tryPutUnlessWaiting(9, childShard, unprovenReason))
 	})
+}
+
+func TestNodeThatIsKilledBetweenTheSnapshotsOfASplitReceivesItsChildWithoutTheDirectory(t *testing.T) {
+	runScenario(t, shrinkLog, func(scenario *scenario) {
+		late := scenario.missSplit()
+		scenario.installOnlyParent(late)
+		late.kill(time.Millisecond)
+		scenario.dropShardMessages(identity.DirectoryShardID)
+		scenario.runFor(10 * time.Second)
+		scenario.requireParentAndChildServe()
+	})
+}
+
+// The disk may be a backup from between the snapshots. A later restart with the witness must not make it intact again.
+func TestNodeThatRebootsBetweenTheSnapshotsOfASplitDoesNotVoteForTheChild(t *testing.T) {
+	runScenario(t, shrinkLog, func(scenario *scenario) {
+		late := scenario.missSplit()
+		scenario.installOnlyParent(late)
+		scenario.world.SetFilter(func(_, to identity.NodeID, _ transport.Channel, _ []byte) bool { return to != late.id })
+		late.powerOff(time.Millisecond)
+		scenario.runFor(time.Second)
+		late.kill(time.Millisecond)
+		scenario.world.SetFilter(nil)
+		scenario.runFor(10 * time.Second)
+		require.NotNil(scenario.t, late.node.Store.GetRoute(childShard))
+		require.False(scenario.t, late.isIntact(childShard))
+	})
+}
+
+func TestNodeThatIsKilledAtTheManifestRecordOfASkippingParentVotesForTheChild(t *testing.T) {
+	for name, operation := range map[string]memfs.Operation{"before": memfs.OperationWrite, "after": memfs.OperationSync} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, shrinkLog, func(scenario *scenario) {
+				late := scenario.missSplit()
+				// The parent is stopped only for its snapshot.
+				hasCrashed := late.crashAtManifest(operation, func() bool { return late.node.Store.GetRoute(firstShard) == nil })
+				late.scheduleStart(0)
+				scenario.runFor(10 * time.Second)
+				require.True(scenario.t, *hasCrashed)
+				scenario.requireParentAndChildServe()
+			})
+		})
+	}
 }
 
 // splitWithCrash splits a shard with three running voters, one of which is killed at operation on its manifest.
@@ -138,6 +185,6 @@ func TestRebootedNodeThatMissedASplitReceivesItsChildWithoutTheDirectory(t *test
 		}
 		scenario.runFor(10 * time.Second)
 		require.NotEmpty(scenario.t, late.node.Store.GetRoute(firstShard).GetShard().GetEnd())
-		assert.True(knownbug.ExpectFailure(scenario.t, "missed-child-directory"), late.node.Store.HasShardFiles(childShard))
+		assert.True(scenario.t, late.node.Store.HasShardFiles(childShard))
 	})
 }

@@ -9,7 +9,7 @@ import (
 type NewReplica struct {
 	ShardID identity.ShardID
 	Role    pb.ReplicaRole
-	// IsSkippedChild is set if an intact replica of this process held its keys until a snapshot skipped their split.
+	// IsSkippedChild is set if a replica of this node held its keys until a snapshot skipped their split.
 	IsSkippedChild bool
 }
 

@@ -279,7 +279,6 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 			switch {
 			case previous != nil:
 				incarnation = previous.GetRejoin()
-				store.recordSkippedSplits(previous, snapshot.spec.Span)
 			case isNew:
 				incarnation = store.openFirstRejoin(local)
 			default:
@@ -297,7 +296,7 @@ func (store *Store) installSnapshot(snapshot *incomingSnapshot, respond func(*st
 		if isNew {
 			store.reserveSkippedChild(snapshot.spec, install)
 		} else {
-			install()
+			store.recordSkippedSplit(previous, snapshot.spec.Span, install)
 		}
 	})
 }

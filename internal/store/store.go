@@ -93,7 +93,7 @@ type Store struct {
 	observers []Observer
 	outgoing  outgoingSnapshots
 	incoming  map[identity.ShardID]*incomingSnapshot
-	// skippedSplits has one element for each snapshot that took a span from a Current replica.
+	// skippedSplits are disjoint, and overlap no running replica.
 	skippedSplits []skippedSplit
 	maintenance   maintenanceState
 	timestamps    timestampState
@@ -236,6 +236,9 @@ func (store *Store) recoverReplicas(recovered []lsm.Recovered) error {
 		if _, err := store.openReplica(machine); err != nil {
 			return err
 		}
+	}
+	if err := store.loadSkippedSplits(); err != nil {
+		return err
 	}
 	store.log.FinishRecovery()
 	if err := store.recordOrphanLogs(unusable); err != nil {

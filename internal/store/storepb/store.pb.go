@@ -587,6 +587,121 @@ func (x *VoterReport) GetRejoins() []*shardpb.RejoinRecord {
 	return nil
 }
 
+// SkippedSplits is the payload of a log group. It has the disjoint spans that snapshots took from the node's replicas,
+// without the keys that a replica has held since.
+type SkippedSplits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Splits        []*SkippedSplit        `protobuf:"bytes,1,rep,name=splits,proto3" json:"splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedSplits) Reset() {
+	*x = SkippedSplits{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedSplits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedSplits) ProtoMessage() {}
+
+func (x *SkippedSplits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedSplits.ProtoReflect.Descriptor instead.
+func (*SkippedSplits) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SkippedSplits) GetSplits() []*SkippedSplit {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+type SkippedSplit struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Span      *KeySpan               `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	// The parent's rejoin record before the snapshot. is_intact counts only with the verified flag of the group.
+	IsIntact        bool   `protobuf:"varint,3,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	RejoinTimestamp uint64 `protobuf:"fixed64,4,opt,name=rejoin_timestamp,json=rejoinTimestamp,proto3" json:"rejoin_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SkippedSplit) Reset() {
+	*x = SkippedSplit{}
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedSplit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedSplit) ProtoMessage() {}
+
+func (x *SkippedSplit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_storepb_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedSplit.ProtoReflect.Descriptor instead.
+func (*SkippedSplit) Descriptor() ([]byte, []int) {
+	return file_internal_store_storepb_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SkippedSplit) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *SkippedSplit) GetSpan() *KeySpan {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *SkippedSplit) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *SkippedSplit) GetRejoinTimestamp() uint64 {
+	if x != nil {
+		return x.RejoinTimestamp
+	}
+	return 0
+}
+
 var File_internal_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_internal_store_storepb_store_proto_rawDesc = "" +
@@ -644,7 +759,15 @@ const file_internal_store_storepb_store_proto_rawDesc = "" +
 	"\x0frejoin_checksum\x18\r \x01(\x04R\x0erejoinChecksum\x12 \n" +
 	"\vincarnation\x18( \x01(\x06R\vincarnation\x12)\n" +
 	"\x10rejoin_timestamp\x18) \x01(\x06R\x0frejoinTimestamp\x129\n" +
-	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoinsB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
+	"\arejoins\x18* \x03(\v2\x1f.tidemark.shard.v1.RejoinRecordR\arejoins\"H\n" +
+	"\rSkippedSplits\x127\n" +
+	"\x06splits\x18\x01 \x03(\v2\x1f.tidemark.store.v1.SkippedSplitR\x06splits\"\xa5\x01\n" +
+	"\fSkippedSplit\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
+	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.store.v1.KeySpanR\x04span\x12\x1b\n" +
+	"\tis_intact\x18\x03 \x01(\bR\bisIntact\x12)\n" +
+	"\x10rejoin_timestamp\x18\x04 \x01(\x06R\x0frejoinTimestampB4Z2github.com/wilvane/tidemark/internal/store/storepbb\x06proto3"
 
 var (
 	file_internal_store_storepb_store_proto_rawDescOnce sync.Once
@@ -658,7 +781,7 @@ func file_internal_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_internal_store_storepb_store_proto_rawDescData
 }
 
-var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 0: tidemark.store.v1.SnapshotChunk
 	(*SnapshotReply)(nil),        // 1: tidemark.store.v1.SnapshotReply
@@ -666,17 +789,21 @@ var file_internal_store_storepb_store_proto_goTypes = []any{
 	(*KeySpan)(nil),              // 3: tidemark.store.v1.KeySpan
 	(*HighestTimestamp)(nil),     // 4: tidemark.store.v1.HighestTimestamp
 	(*VoterReport)(nil),          // 5: tidemark.store.v1.VoterReport
-	(*shardpb.RejoinRecord)(nil), // 6: tidemark.shard.v1.RejoinRecord
+	(*SkippedSplits)(nil),        // 6: tidemark.store.v1.SkippedSplits
+	(*SkippedSplit)(nil),         // 7: tidemark.store.v1.SkippedSplit
+	(*shardpb.RejoinRecord)(nil), // 8: tidemark.shard.v1.RejoinRecord
 }
 var file_internal_store_storepb_store_proto_depIdxs = []int32{
 	3, // 0: tidemark.store.v1.DataLoss.complete_spans:type_name -> tidemark.store.v1.KeySpan
 	5, // 1: tidemark.store.v1.HighestTimestamp.reports:type_name -> tidemark.store.v1.VoterReport
-	6, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: tidemark.store.v1.VoterReport.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
+	7, // 3: tidemark.store.v1.SkippedSplits.splits:type_name -> tidemark.store.v1.SkippedSplit
+	3, // 4: tidemark.store.v1.SkippedSplit.span:type_name -> tidemark.store.v1.KeySpan
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_storepb_store_proto_init() }
@@ -690,7 +817,7 @@ func file_internal_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_storepb_store_proto_rawDesc), len(file_internal_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
