@@ -51,13 +51,15 @@ func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 }
 
 // hasQuorumWithSpace reports whether the shard can commit without the replicas that refuse writes.
-func (leadership *leadership) hasQuorumWithSpace() bool {
+// With needsResponse, it also omits the followers that have yet to answer a heartbeat.
+func (leadership *leadership) hasQuorumWithSpace(needsResponse bool) bool {
 	replica := leadership.replica
 	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
 		if id == replica.id {
 			return !replica.host.RefusesWrites()
 		}
-		return replica.isLive(id) && leadership.findFollower(id).diskFlags&flagNoWrites == 0
+		follower := leadership.findFollower(id)
+		return replica.isLive(id) && follower.diskFlags&flagNoWrites == 0 && (!needsResponse || !follower.needsHeartbeat)
 	})
 }
 
@@ -73,7 +75,7 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	if slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {
 		return refuse("puts", leadership.findFullNode(diskFlags))
 	}
-	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace() {
+	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace(false) {
 		return refuse("all writes", node)
 	}
 	if node := leadership.findFullNode(flagNoPointDeletes); node != 0 && len(request.Mutations) > 0 {
@@ -82,10 +84,23 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	return nil
 }
 
-// transferToNodeWithSpace hands the leadership to a follower that accepts writes and does not lag, if there is one.
+// transferToNodeWithSpace hands the leadership to a follower that accepts writes and does not lag, once a quorum
+// has newly reported space. A successor confirms no read until a quorum has logged its first entry.
 func (leadership *leadership) transferToNodeWithSpace() {
+	replica := leadership.replica
+	if now := replica.host.Loop.GetMonotonicTime(); now >= leadership.nextSpaceQueryTime {
+		leadership.nextSpaceQueryTime = now + transferRetryInterval
+		for _, follower := range leadership.followers {
+			// By the heartbeat, heartbeatDelay from now, a disk that filled together with this one has been measured.
+			follower.needsHeartbeat, follower.progressTime = true, now
+		}
+	}
+	replica.requestTick()
+	if !leadership.hasQuorumWithSpace(true) {
+		return
+	}
 	for _, follower := range leadership.followers {
-		if follower.diskFlags&flagNoWrites == 0 && leadership.replica.TransferLeadership(follower.ID.GetNode()) == nil {
+		if !follower.needsHeartbeat && follower.diskFlags&flagNoWrites == 0 && replica.TransferLeadership(follower.ID.GetNode()) == nil {
 			return
 		}
 	}

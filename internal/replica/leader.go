@@ -51,6 +51,8 @@ type leadership struct {
 
 	confirmation     confirmationState
 	nextTransferTime time.Duration
+	// nextSpaceQueryTime is when the followers' diskFlags become too old for a transfer.
+	nextSpaceQueryTime time.Duration
 	// firstSuccessor is the key of this replica in Host.leadersBySuccessor, unless it is zero.
 	firstSuccessor identity.NodeID
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.

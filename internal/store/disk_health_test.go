@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // hangingFS blocks the reads of the files that it opens, from a send on started until release is closed.
@@ -197,4 +199,47 @@ func TestLeaderHandsOverAlthoughTwoOtherDisksHang(t *testing.T) {
 	}
 	cluster.world.RunFor(15 * time.Second)
 	require.Contains(t, []identity.NodeID{followers[2].id, followers[3].id}, cluster.waitForLeader().id)
+}
+
+func TestFullLeaderKeepsServingWhileNoQuorumHasSpace(t *testing.T) {
+	for _, fullFollowerCount := range []int{2, 4} {
+		for _, delay := range []time.Duration{0, 300 * time.Millisecond, 4 * time.Second} {
+			cluster := startTestCluster(t, 5)
+			cluster.restartWithHistory(time.Hour)
+			cluster.put("key", "value")
+			cluster.world.RunFor(5 * time.Second)
+			leader := cluster.waitForLeader()
+			for _, node := range cluster.listFollowers()[:fullFollowerCount] {
+				cluster.fillDisk(node, 100<<10)
+			}
+			cluster.world.RunFor(delay)
+			cluster.fillDisk(leader, 100<<10)
+			for range 5 {
+				response := cluster.sendRequest(leader, makeGet("key", 0), time.Second)
+				require.NotNil(t, response.GetGet(), "%d full followers, delay %s: %v", fullFollowerCount, delay, response)
+				cluster.sendRequest(leader, cluster.makePut("key", "refused"), time.Second)
+				cluster.world.RunFor(time.Second)
+			}
+		}
+	}
+}
+
+// A latest scan of several shards reads or fences each of them at the highest of their timestamps.
+func TestShardWithThreeFullDisksServesAReadAboveItsLastEntry(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.restartWithHistory(time.Hour)
+	cluster.put("key", "value")
+	leader, full := cluster.waitForLeader(), cluster.listFollowers()[:3]
+	for _, node := range full {
+		cluster.fillDisk(node, 100<<10)
+	}
+	cluster.world.RunFor(time.Second)
+	require.Equal(t, "value", cluster.get("key"))
+	request := makeGet("key", uint64(leader.store.options.Clock.GetPhysicalTime()))
+	assert.NotNil(knownbug.ExpectFailure(t, "full-disk-first-page"), cluster.sendRequest(leader, request, 5*time.Second).GetGet())
+
+	for _, node := range full {
+		require.NoError(t, node.fileSystem.Remove("/data/filler"))
+	}
+	require.NotNil(t, cluster.sendToLeader(request).GetGet())
 }
