@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,8 +78,7 @@ type importer struct {
 	// restoredVersions holds those that have restored an overwritten row.
 	replacedVersions, restoredVersions map[versionKey]bool
 	// countedVersions holds the replaced versions that are counted as purged.
-	countedVersions  map[versionKey]bool
-	versionScanMutex sync.Mutex
+	countedVersions map[versionKey]bool
 	// restoreError describes the first overwritten row that could not be restored.
 	restoreError error
 	// hasUnknownWrites is set if a write that the journal lacks may have been applied.
@@ -163,6 +161,10 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		load.finishChunk()
 	}
 	isChecked := load.journal == nil || len(load.journal.chunks) == 0 || load.checkImportedRows(ctx)
+	if load.purges.hasEarlyCutoff && len(load.journal.chunks) > 0 {
+		app.printProgress("A purge with a cutoff before the export, as retention has, committed during the import. The rows that were imported before "+
+			"its commit remain. 'tidemark purge list --since %d' shows it.", load.purges.startTimestamp)
+	}
 	doneCount := load.getDoneCount()
 	switch {
 	case !isChecked || load.hasUnknownWrites:

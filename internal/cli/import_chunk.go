@@ -85,7 +85,6 @@ func (load *importer) sendChunk() {
 		}
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
-			batch.SetSourceTimestamp(load.purges.getSourceTimestamp(row))
 			if !load.flags.restoresDeleted {
 				// A row of this cluster's export existed here, so its absence needs an explanation.
 				batch.RequireNotDeleted(load.header != nil && load.header.ClusterID == load.clusterID)

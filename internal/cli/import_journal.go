@@ -29,12 +29,24 @@ type importJournal struct {
 // journalChunk locates the records of one chunk, and bounds their keys and timestamps.
 type journalChunk struct {
 	offset                     int64
-	length                     int
+	length, rowCount           int
 	span                       keyspan.Span
 	minTimestamp, maxTimestamp hlc.Timestamp
 	minSourceTimestamp         hlc.Timestamp
 	// unwritten holds the records if the file has refused them.
 	unwritten []byte
+	// isUndone is indexed by row, and is nil before the chunk's first undo.
+	isUndone []bool
+}
+
+// markUndone excludes the rows at rowIndexes, which are no longer their keys' latest versions, from later undos.
+func (chunk *journalChunk) markUndone(rowIndexes []int) {
+	if chunk.isUndone == nil && len(rowIndexes) > 0 {
+		chunk.isUndone = make([]bool, chunk.rowCount)
+	}
+	for _, index := range rowIndexes {
+		chunk.isUndone[index] = true
+	}
 }
 
 // journalHeaderBytes precede each key: its two timestamps, and its length.
@@ -53,7 +65,7 @@ func (journal *importJournal) appendRows(rows []journalRow) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	chunk := journalChunk{offset: journal.size, minTimestamp: hlc.MaxTimestamp, minSourceTimestamp: hlc.MaxTimestamp}
+	chunk := journalChunk{offset: journal.size, rowCount: len(rows), minTimestamp: hlc.MaxTimestamp, minSourceTimestamp: hlc.MaxTimestamp}
 	firstKey, lastKey := string(rows[0].Key), string(rows[0].Key)
 	var records []byte
 	for _, row := range rows {
@@ -75,34 +87,37 @@ func (journal *importJournal) appendRows(rows []journalRow) error {
 }
 
 // findOverlappedRows returns the rows of chunk that were written between the cutoff and the commit of one of purges,
-// and whose source that cutoff may cover.
-func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []journalRow, err error) {
+// whose source that cutoff may cover, and that are not yet undone. It also returns their indexes in chunk.
+func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []journalRow, rowIndexes []int, err error) {
 	purges = slices.DeleteFunc(slices.Clone(purges), func(purge tombstone.Tombstone) bool {
 		return chunk.maxTimestamp <= purge.Cutoff || chunk.minTimestamp > purge.Commit || chunk.minSourceTimestamp > purge.Cutoff ||
 			!purge.Span.Overlaps(chunk.span)
 	})
 	if len(purges) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	records := chunk.unwritten
 	if records == nil {
 		records = make([]byte, chunk.length)
 		if _, err := journal.file.ReadAt(records, chunk.offset); err != nil {
-			return nil, fmt.Errorf("read the import's journal: %w", err)
+			return nil, nil, fmt.Errorf("read the import's journal: %w", err)
 		}
 	}
-	for len(records) > 0 {
+	for index := range chunk.rowCount {
 		end := journalHeaderBytes + binary.LittleEndian.Uint32(records[16:])
 		row := journalRow{
 			Key: records[journalHeaderBytes:end], Timestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records)),
 			sourceTimestamp: hlc.Timestamp(binary.LittleEndian.Uint64(records[8:])),
 		}
-		if records = records[end:]; slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
+		if records = records[end:]; chunk.isUndone != nil && chunk.isUndone[index] {
+			continue
+		}
+		if slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
 			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && row.Timestamp <= purge.Commit &&
 				purge.Span.ContainsKey(row.Key)
 		}) {
-			rows = append(rows, row)
+			rows, rowIndexes = append(rows, row), append(rowIndexes, index)
 		}
 	}
-	return rows, nil
+	return rows, rowIndexes, nil
 }

@@ -47,10 +47,12 @@ type purgeFilter struct {
 	// startTimestamp is the cluster's time when the import began.
 	startTimestamp hlc.Timestamp
 	receipts       listedReceipts
-	// concurrentPurges may have committed after some of their rows were imported.
+	// concurrentPurges cover the whole file, and may have committed after some of their rows were imported.
 	// knownPurgeIDs holds the IDs of all such purges, including those that the importer has removed from the list.
 	concurrentPurges []tombstone.Tombstone
 	knownPurgeIDs    map[string]bool
+	// hasEarlyCutoff is set if a purge that committed during the import is left out of concurrentPurges for its cutoff.
+	hasEarlyCutoff bool
 }
 
 type listedReceipts struct {
@@ -86,11 +88,6 @@ func (filter *purgeFilter) includeKey(key []byte) {
 // getComparableTimestamp returns the row's timestamp on this cluster's timeline, or zero if it has none.
 func (filter *purgeFilter) getComparableTimestamp(row client.Row) hlc.Timestamp {
 	return min(row.Timestamp, filter.exportTimestamp)
-}
-
-// getSourceTimestamp returns the timestamp that is stored with the row. A purge with at least that cutoff covers the row.
-func (filter *purgeFilter) getSourceTimestamp(row client.Row) hlc.Timestamp {
-	return cmp.Or(filter.getComparableTimestamp(row), filter.exportTimestamp, filter.startTimestamp)
 }
 
 func (filter *purgeFilter) classifyRow(row client.Row) purgeVerdict {
@@ -157,7 +154,10 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 					Span: span.GetKeySpan(), Cutoff: hlc.Timestamp(purge.Cutoff), Commit: hlc.Timestamp(purge.CommitTimestamp),
 				})
 			}
-			if !filter.knownPurgeIDs[purge.Id] {
+			// An earlier cutoff, as of retention, counts from the import for the rows that are already written.
+			if hlc.Timestamp(purge.Cutoff) < cmp.Or(filter.exportTimestamp, filter.startTimestamp) {
+				filter.hasEarlyCutoff = filter.hasEarlyCutoff || hlc.Timestamp(purge.CommitTimestamp) > filter.startTimestamp
+			} else if !filter.knownPurgeIDs[purge.Id] {
 				filter.knownPurgeIDs[purge.Id] = true
 				filter.concurrentPurges = append(filter.concurrentPurges, tombstones[firstIndex:]...)
 			}

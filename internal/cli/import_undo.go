@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
-	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 // versionKey identifies a version.
@@ -35,14 +33,15 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 	if len(purges) == 0 {
 		return nil
 	}
-	for _, chunk := range load.journal.chunks {
-		rows, err := load.journal.findOverlappedRows(chunk, purges)
+	for chunkIndex, chunk := range load.journal.chunks {
+		rows, rowIndexes, err := load.journal.findOverlappedRows(chunk, purges)
 		if err == nil {
 			err = load.undoWrites(ctx, rows)
 		}
 		if err != nil {
 			return err
 		}
+		load.journal.chunks[chunkIndex].markUndone(rowIndexes)
 	}
 	load.purges.concurrentPurges = nil
 	if load.undoneKey != nil {
@@ -82,8 +81,7 @@ func (load *importer) undoWrites(ctx context.Context, rows []journalRow) (failur
 			load.restoreError = fmt.Errorf("a purge ran during the import, whose rows are removed again, but values that --overwrite had replaced "+
 				"may be lost, first that of %.80s: %w", load.app.formatData(row.Key), result.restoreError)
 		}
-		if !load.flags.skipsPurged && load.undoneKey == nil && row.sourceTimestamp == 0 &&
-			load.purges.classifyRow(client.Row{Key: row.Key}) == possiblyPurged {
+		if load.purges.exportTimestamp == 0 && row.sourceTimestamp == 0 && !load.flags.skipsPurged && load.undoneKey == nil {
 			load.undoneKey = row.Key
 		}
 	}
@@ -122,64 +120,32 @@ func (load *importer) undoWrite(ctx context.Context, row journalRow, result *und
 	return err
 }
 
-// restoreRow writes the newest live version below row again, if there is one. It passes over the versions that
-// this or another import wrote in a purge's window.
+// restoreRow writes the version that row overwrote again, unless there was none or a purge covers it.
+// Another import's version counts as live, because that import may have finished.
 func (load *importer) restoreRow(ctx context.Context, row journalRow, result *undoResult) error {
-	receipts := load.purges.receipts.index
-	for readTimestamp := row.Timestamp - 1; ; {
-		read, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: readTimestamp})
+	previous := client.Row{Timestamp: row.Timestamp}
+	for {
+		read, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: previous.Timestamp - 1})
 		if err != nil || !read.Found {
 			return err
 		}
-		previous := read.Row
-		if version := (versionKey{string(row.Key), previous.Timestamp}); load.replacedVersions[version] {
-			result.skippedVersions, readTimestamp = append(result.skippedVersions, version), previous.Timestamp-1
-			continue
-		} else if receipts.IsCoveredAfter(row.Key, previous.Timestamp, readTimestamp) {
-			return nil
-		}
-		source, err := load.readSourceTimestamp(ctx, client.Row{Key: row.Key, Timestamp: previous.Timestamp})
-		if err != nil {
-			return err
-		}
-		if !receipts.IsCoveredAfter(row.Key, source, readTimestamp) {
-			var batch client.Batch
-			batch.Put(row.Key, previous.Value)
-			batch.RequireTimestamp(row.Key, row.Timestamp)
-			batch.RequireNotPurged(row.Key, source, readTimestamp)
-			batch.SetSourceTimestamp(source)
-			written, err := load.cluster.Write(ctx, &batch)
-			result.restored = journalRow{row.Key, written.CommitTimestamp, source}
-			failure, _ := errors.AsType[*client.Error](err)
-			if isPurged := errors.Is(err, client.ErrPreconditionFailed) && failure.Timestamp == row.Timestamp; !isPurged || source == previous.Timestamp {
-				return err
-			}
-		}
-		readTimestamp = previous.Timestamp - 1
-	}
-}
-
-// readSourceTimestamp returns the source timestamp of row if an import wrote it within the history, and
-// otherwise the row's own timestamp.
-func (load *importer) readSourceTimestamp(ctx context.Context, row client.Row) (client.Timestamp, error) {
-	// A node refuses one user's version scans above a small number.
-	load.versionScanMutex.Lock()
-	defer load.versionScanMutex.Unlock()
-	request := &pb.ScanVersionsRequest{
-		Span: pb.NewSpan(keyspan.FromKey(row.Key)), StartTimestamp: uint64(row.Timestamp - 1), ReadTimestamp: uint64(row.Timestamp),
-	}
-	for request != nil {
-		page, err := load.cluster.ScanVersions(ctx, request)
-		if errors.Is(err, client.ErrBelowGCThreshold) {
+		previous = read.Row
+		version := versionKey{string(row.Key), previous.Timestamp}
+		if !load.replacedVersions[version] {
 			break
-		} else if err != nil {
-			return 0, err
-		} else if len(page.Versions) > 0 {
-			return cmp.Or(client.Timestamp(page.Versions[0].SourceTimestamp), row.Timestamp), nil
 		}
-		request = page.NextRequest
+		result.skippedVersions = append(result.skippedVersions, version)
 	}
-	return row.Timestamp, nil
+	if load.purges.receipts.index.IsCoveredAfter(row.Key, previous.Timestamp, previous.Timestamp) {
+		return nil
+	}
+	var batch client.Batch
+	batch.Put(row.Key, previous.Value)
+	batch.RequireTimestamp(row.Key, row.Timestamp)
+	batch.RequireNotPurged(row.Key, previous.Timestamp, previous.Timestamp)
+	written, err := load.cluster.Write(ctx, &batch)
+	result.restored = journalRow{row.Key, written.CommitTimestamp, previous.Timestamp}
+	return err
 }
 
 // checkImportedRows applies the last purges to the imported rows. No later run could do that, so it waits
