@@ -10,6 +10,20 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
+// AddErasureTime sets the ErasedTimestamp of an erased purge. It reports false instead if the receipt has expired meanwhile,
+// because the rows that show the time expire with it.
+func (catalog *Catalog) AddErasureTime(ctx context.Context, purge *pb.Purge, progress *Progress) (hasReceipt bool, _ error) {
+	erased, err := catalog.RecordErasureTime(ctx, purge, progress)
+	if err != nil {
+		return false, err
+	}
+	current, err := catalog.FindByID(ctx, purge.Id)
+	if current != nil {
+		purge.ErasedTimestamp = uint64(erased)
+	}
+	return current != nil, err
+}
+
 // RecordErasureTime returns a time by which purge, which progress reports as erased, was erased. The time
 // is durable, and changes only if the purge returns to the state committed.
 func (catalog *Catalog) RecordErasureTime(ctx context.Context, purge *pb.Purge, progress *Progress) (hlc.Timestamp, error) {

@@ -60,3 +60,19 @@ func TestErasureTimeDoesNotMoveToALaterMark(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestLookupThatOverlapsTheExpiryReportsNoErasureTime(t *testing.T) {
+	cluster := newTestCluster(t)
+	purgeID := cluster.runPurge("").PurgeId
+	cluster.publishReceipts()
+	purge, err := cluster.FindByID(t.Context(), purgeID)
+	require.NoError(t, err)
+	hasReceipt, err := cluster.AddErasureTime(t.Context(), purge, &Progress{})
+	require.NoError(t, err)
+	require.True(t, hasReceipt)
+
+	cluster.requireWrite(cluster.ServeDirectory, &pb.WriteRequest{RangeDeletes: []*pb.Span{pb.NewSpan(makePrefixSpan(rowPrefix))}, Cutoff: uint64(cluster.now)})
+	hasReceipt, err = cluster.AddErasureTime(t.Context(), purge, &Progress{})
+	require.NoError(t, err)
+	require.False(t, hasReceipt)
+}

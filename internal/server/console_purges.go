@@ -104,11 +104,9 @@ func (server *Server) addErasureTimes(ctx context.Context, purges []*pb.Purge) e
 	catalog := server.newPurgeCatalog()
 	for _, purge := range purges {
 		if purge.State == pb.PurgeState_PURGE_STATE_ERASED && purge.ErasureDeadline < uint64(progress.Now) {
-			erased, err := catalog.RecordErasureTime(ctx, purge, progress)
-			if err != nil {
+			if _, err := catalog.AddErasureTime(ctx, purge, progress); err != nil {
 				return err
 			}
-			purge.ErasedTimestamp = uint64(erased)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -54,8 +55,9 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if err != nil {
 		return nil, err
 	}
+	errNotFound := status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired", request.Id+request.Name)
 	if found == nil {
-		return nil, status.Errorf(codes.NotFound, "no receipt has the ID or name %q; the purge has not committed, or its receipt has expired", request.Id+request.Name)
+		return nil, errNotFound
 	}
 	if service.authorizeSpans(ctx, found.Spans...) != nil { // The authorizer's message would reveal the spans.
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "user %q may not read or range-delete all spans of the purge", getCaller(ctx).Name)
@@ -67,9 +69,10 @@ func (service *purgeService) GetPurge(ctx context.Context, request *pb.GetPurgeR
 	if progress.DescribeErasure(found); found.State != pb.PurgeState_PURGE_STATE_ERASED {
 		return found, nil
 	}
-	erased, err := service.catalog.RecordErasureTime(ctx, found, progress)
-	found.ErasedTimestamp = uint64(erased)
-	return found, err
+	if hasReceipt, err := service.catalog.AddErasureTime(ctx, found, progress); !hasReceipt {
+		return nil, cmp.Or(err, errNotFound)
+	}
+	return found, nil
 }
 
 // confirmReceipts returns once the directory holds the receipt of every purge that was acknowledged before the call.
