@@ -16,7 +16,7 @@ The existing count of down peers would not do: it includes nodes of other shards
 version the balancer compared a peer's recent losses with its own lasting ones, so one flapping node stopped all balancing, which
 `TestDegradedNodesCostAlmostNothing` caught.
 
-If several links are cut, and no eligible voter reaches all replicas, some replica still waits.
+If several links are cut, and no eligible voter reaches all replicas, some replica [gets only snapshots](bug-several-cut-links.md).
 
 **Test:** `TestPurgeIsErasedWithoutTheLinkBetweenALeaderAndAFollower` and `TestCrossShardWritesCompleteWhileLeadershipsLeaveACutLink` in
 `internal/simulation`; `TestLeadershipsLeaveTheEndsOfACutLinkUntilItHeals` and `TestFailedFollowerMovesNoLeadership` in `internal/directory`.

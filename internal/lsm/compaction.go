@@ -31,6 +31,10 @@ const (
 type PlanOptions struct {
 	// EraseThrough is the value that Tree.GetErasedThrough should reach.
 	EraseThrough hlc.Timestamp
+	// ReadThreshold is a timestamp below which nothing reads the tree, even after a restart, although late writes keep the GC
+	// threshold lower. An erasure then removes the versions that are hidden or shadowed at it, but keeps every tombstone and
+	// point delete that may hide a late write. GetErasedThrough does not count that. The next GC threshold must be at least ReadThreshold.
+	ReadThreshold hlc.Timestamp
 	// ToleratesGarbage trades space for less rewriting.
 	ToleratesGarbage bool
 	// MinReclaimedFraction, unless it is zero, is the fraction of garbage at which single tables are rewritten,
@@ -61,6 +65,8 @@ type Compaction struct {
 	// An erasure selects its inputs again when it runs. cleanTables then are the other tables that reach the GC threshold.
 	isErasure   bool
 	cleanTables []liveTable
+	// readThreshold is zero unless the plan applies PlanOptions.ReadThreshold.
+	readThreshold hlc.Timestamp
 }
 
 // PlanCompaction returns nil if no compaction is needed or one is running. It does no I/O.
@@ -71,9 +77,13 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		return nil
 	}
 	inputs, priority := view.selectInputs(options)
+	var readThreshold hlc.Timestamp
+	if unreadable := view.selectAboveGCThreshold(options); len(unreadable) > 0 {
+		inputs, priority, readThreshold = unreadable, erasurePriority, options.ReadThreshold
+	}
 	var reclamationBytes int64
 	if reclaimed, outputBytes := view.selectReclamation(options); reclaimed != nil && options.IsDiskFull {
-		inputs, priority, reclamationBytes = reclaimed, fullDiskPriority, outputBytes
+		inputs, priority, reclamationBytes, readThreshold = reclaimed, fullDiskPriority, outputBytes, 0
 	} else if len(inputs) == 0 {
 		inputs, priority, reclamationBytes = reclaimed, 0, outputBytes
 	}
@@ -81,7 +91,7 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		return nil
 	}
 	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
-	compaction.isErasure = priority != fullDiskPriority && view.needsErasure(options)
+	compaction.isErasure, compaction.readThreshold = priority != fullDiskPriority && view.needsErasure(options), readThreshold
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
 	}
@@ -90,6 +100,14 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 
 func (current *version) needsErasure(options PlanOptions) bool {
 	return current.getErasedThrough() < min(options.EraseThrough, current.gcThreshold)
+}
+
+// selectAboveGCThreshold returns the inputs of an erasure at options.ReadThreshold, if one is due. It follows that at the GC threshold.
+func (view *View) selectAboveGCThreshold(options PlanOptions) []liveTable {
+	if view.GetGCThreshold() >= min(options.EraseThrough, options.ReadThreshold) || view.needsErasure(options) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(view.tables), func(live liveTable) bool { return live.file.MinTimestamp > options.ReadThreshold })
 }
 
 func (current *version) selectInputs(options PlanOptions) (inputs []liveTable, priority float64) {
@@ -200,7 +218,7 @@ func (compaction *Compaction) mergeTables() error {
 		pace: engine.options.PaceCompaction,
 	}
 	defer builder.releaseTable()
-	input := mergeInput{tombstones: base.published, span: base.span, timestamp: base.gcThreshold}
+	input := mergeInput{tombstones: base.published, span: base.span, timestamp: max(base.gcThreshold, compaction.readThreshold)}
 	var others []liveTable
 	for _, live := range base.tables {
 		if containsFile(compaction.cleanTables, live.file) {
@@ -218,7 +236,9 @@ func (compaction *Compaction) mergeTables() error {
 		return nil
 	}
 	builder.bypassesPageCache = areMostlyUncached(input.tables)
-	outputs, err := builder.buildTable(openGarbageFilter(input, others), compaction.isCancelled)
+	filter := openGarbageFilter(input, others)
+	filter.otherMinTimestamp = min(filter.otherMinTimestamp, base.gcThreshold+1) // A point delete may have to shadow a later write.
+	outputs, err := builder.buildTable(filter, compaction.isCancelled)
 	if err != nil {
 		return err
 	}
@@ -274,6 +294,7 @@ func (compaction *Compaction) commitTables(outputs []liveTable, threshold hlc.Ti
 	if err := tree.engine.commitVersions(staged); err != nil {
 		return err
 	}
+	tree.updateView(func(next *View) { next.readThreshold = max(next.readThreshold, compaction.readThreshold) })
 	tree.installVersion(staged.version, 0, nil)
 	tree.engine.compactionCount.Add(1)
 	return nil

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
 )
 
 // An election can depend on state that only a leader would send. A voter has no replica, because a
@@ -32,12 +33,23 @@ func (replica *Replica) makeAppliedMessage(flags messageFlags) Message {
 	state := replica.state
 	return Message{
 		Kind: KindApplied, flags: flags, Generation: state.Descriptor.Generation, Index: state.AppliedIndex, LogTerm: state.AppliedTerm,
+		Timestamp: state.HighestTimestamp,
 	}
+}
+
+// IsBetweenLeaderAnd reports whether this follower reaches both its leader and node, while the leader does not reach node.
+func (replica *Replica) IsBetweenLeaderAnd(node identity.NodeID) bool {
+	monitor, nodes := replica.host.Liveness, []identity.NodeID{node}
+	return !replica.isClosed && replica.HasLeader() && replica.isLive(replica.leaderID) &&
+		monitor.CountUnreached(replica.host.Node, nodes) < monitor.CountUnreached(replica.leaderID.GetNode(), nodes)
 }
 
 // handleApplied brings the replica with the older descriptor up to the other's applied index.
 func (replica *Replica) handleApplied(message *Message) {
 	generation := replica.state.Descriptor.Generation
+	if replica.IsBetweenLeaderAnd(message.From.GetNode()) {
+		replica.host.Listener.OnPeerCutOff(replica, message.From, message.Timestamp)
+	}
 	switch {
 	case message.Generation == generation:
 	case replica.HasLeader():

@@ -52,6 +52,8 @@ type Listener interface {
 	OnDescriptorApplied(replica *Replica, children []*shard.Machine)
 	// OnSnapshotNeeded reports that the log cannot bring follower up to date.
 	OnSnapshotNeeded(replica *Replica, follower identity.ReplicaID)
+	// OnPeerCutOff reports that peer, which has applied up to highestTimestamp, has no link to the replica's leader.
+	OnPeerCutOff(replica *Replica, peer identity.ReplicaID, highestTimestamp hlc.Timestamp)
 	// OnApplyTaskFinished reports that the write buffers may have grown by more than a cycle's writes.
 	OnApplyTaskFinished()
 	// OnCheckpointFinished reports a published checkpoint.

@@ -42,7 +42,7 @@ const (
 	// KindRemoved says that a committed descriptor no longer has the receiver.
 	KindRemoved
 	// KindApplied has the Index and LogTerm of the sender's last applied entry. Generation is
-	// that of its descriptor.
+	// that of its descriptor, and Timestamp its highest applied one.
 	KindApplied
 	// KindErased says that the replica in From has left its shard and was erased.
 	KindErased

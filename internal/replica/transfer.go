@@ -115,7 +115,7 @@ func (leadership *leadership) transferIfIneligible() {
 }
 
 // TransferAroundCutLink makes a leader hand over to the voter that reaches the most replicas, if that is more than it reaches
-// itself. Raft messages are not relayed, so a replica without a link to the leader can neither serve reads nor erase.
+// itself. Raft messages are not relayed, so a replica without a link to the leader serves no recent read, and erases only by snapshots.
 func (replica *Replica) TransferAroundCutLink() {
 	leadership, monitor := replica.leadership, replica.host.Liveness
 	if replica.isClosed || leadership == nil || replica.host.Loop.GetMonotonicTime() < leadership.nextTransferTime {

@@ -15,7 +15,7 @@ import (
 // Result is the answer to one command.
 type Result struct {
 	// Timestamp is the command's timestamp. For a Prepare without a commit residue, it is the part's first timestamp, and for a
-	// GCPolicy the GC threshold.
+	// GCPolicy the read threshold.
 	// For an Order, it is that of the part if it is still prepared, or zero.
 	Timestamp hlc.Timestamp
 	// Descriptor is the shard's descriptor after the command. A Prepare, Decide or Resolve acts on its span only.
@@ -166,7 +166,7 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 		result.Error = machine.applyFinish(kind.Finish, timestamp)
 	case *shardpb.Command_AdvanceGc:
 		machine.results.expireResults(hlc.Timestamp(kind.AdvanceGc.GetRequestThreshold()), timestamp)
-		machine.advanceGC(hlc.Timestamp(kind.AdvanceGc.GetThreshold()), timestamp)
+		machine.advanceGC(kind.AdvanceGc, timestamp)
 	case *shardpb.Command_Split:
 		if result.Error = machine.checkSplit(kind.Split); result.Error == nil {
 			outcome.Children, err = machine.applySplit(kind.Split)
@@ -197,11 +197,18 @@ func (machine *Machine) applyCommand(command *shardpb.Command, previous, timesta
 
 // advanceGC keeps the threshold below prepared writes, which may commit at any later timestamp, and
 // below pending writes, whose values would otherwise outlive a report of their erasure.
-func (machine *Machine) advanceGC(threshold, timestamp hlc.Timestamp) {
+// The read threshold passes them. The GC threshold then waits until it can reach the read threshold, because the
+// tables no longer show when the versions between the two were overwritten.
+func (machine *Machine) advanceGC(command *shardpb.AdvanceGC, timestamp hlc.Timestamp) {
 	state := &machine.state
-	state.RequestedGCThreshold = threshold
-	threshold = min(threshold, state.getGCLimit(timestamp), state.GetUnresolvedWatermark())
-	state.GCThreshold = max(state.GCThreshold, threshold)
+	state.RequestedGCThreshold = hlc.Timestamp(command.GetThreshold())
+	threshold := min(state.RequestedGCThreshold, state.getGCLimit(timestamp))
+	if unresolved := state.GetUnresolvedWatermark(); unresolved >= state.readThreshold {
+		state.GCThreshold = max(state.GetReadThreshold(), min(threshold, unresolved))
+	}
+	if command.GetPassesUnresolvedWrites() && threshold > state.GetReadThreshold() {
+		state.readThreshold = threshold
+	}
 	machine.results.clearValueHashes(state.GCThreshold)
 	state.expireSealRemovals(timestamp)
 }

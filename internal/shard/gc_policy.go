@@ -12,7 +12,7 @@ func (machine *Machine) applyGCPolicy(policy *shardpb.GCPolicy, result *Result) 
 	if policy.GetVersion() > state.GCPolicy.GetVersion() {
 		state.GCPolicy = policy.ClipTo(state.Descriptor.GetKeySpan())
 	}
-	result.Timestamp = state.GCThreshold
+	result.Timestamp = state.GetReadThreshold()
 }
 
 // getGCLimit returns the highest GC threshold that the policy permits for a command at timestamp.

@@ -212,7 +212,7 @@ func importState(metadata *shardpb.Metadata) *State {
 		ClusterVersion: metadata.ClusterVersion, Prepared: metadata.Prepared, Pending: metadata.Pending, Receipts: metadata.Receipts,
 		GCPolicy: metadata.GcPolicy, Rejoins: metadata.Rejoins, PendingSplits: metadata.PendingSplits,
 		SealRemovalTimestamp: hlc.Timestamp(metadata.SealRemovalTimestamp), SealRemovals: metadata.SealRemovals, Recoveries: metadata.Recoveries,
-		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold),
+		RequestedGCThreshold: hlc.Timestamp(metadata.RequestedGcThreshold), readThreshold: hlc.Timestamp(metadata.ReadThreshold),
 	}
 	return state.indexRecords()
 }
@@ -226,6 +226,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp), Recoveries: state.Recoveries,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
 		SealRemovals: state.SealRemovals, OwnedSeals: state.OwnedSeals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
+		ReadThreshold: uint64(state.readThreshold),
 	}
 	encoded, err := metadata.MarshalVT()
 	if err != nil {

@@ -39,7 +39,7 @@ func (machine *Machine) acquireViewForState(state *State, span keyspan.Span, rea
 		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of shard %d was closed", state.Descriptor.Id)
 	}
 	var failure *pb.Error
-	if threshold := max(state.GCThreshold, view.GetGCThreshold()); readTimestamp < threshold {
+	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); readTimestamp < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "read timestamp %d is below the GC threshold %d of shard %d",
 			readTimestamp, threshold, state.Descriptor.Id)
 		failure.Timestamp = uint64(threshold)

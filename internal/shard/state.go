@@ -25,8 +25,10 @@ type State struct {
 	AppliedIndex, AppliedTerm uint64
 	// HighestTimestamp is the last applied timestamp. Only a write in Prepared can still commit at or below it.
 	HighestTimestamp hlc.Timestamp
-	// GCThreshold is the lowest readable timestamp. It is below every timestamp in Prepared and Pending.
+	// GCThreshold is at most GetReadThreshold, and below every timestamp in Prepared and Pending.
 	GCThreshold hlc.Timestamp
+	// readThreshold is the highest threshold that those writes have kept GCThreshold from reaching.
+	readThreshold hlc.Timestamp
 	// RequestedGCThreshold is that of the last AdvanceGC, which a hold may have kept GCThreshold from reaching.
 	RequestedGCThreshold hlc.Timestamp
 	// GCPolicy limits GCThreshold. It is nil until a leader has logged one.
@@ -56,6 +58,11 @@ type State struct {
 	// SealRemovalTimestamp is that of the last removal that they do not cover.
 	SealRemovals         []*shardpb.SealRemoval
 	SealRemovalTimestamp hlc.Timestamp
+}
+
+// GetReadThreshold returns the lowest readable timestamp. The versions that are hidden at it may have been erased.
+func (state *State) GetReadThreshold() hlc.Timestamp {
+	return max(state.GCThreshold, state.readThreshold)
 }
 
 // FindBlockingWrite returns the newest prepared write that overlaps span and may still commit at or

@@ -23,7 +23,7 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 		return nil, failure
 	}
 	defer view.Release()
-	if threshold := max(state.GCThreshold, view.GetGCThreshold()); query.Start < threshold {
+	if threshold := max(state.GetReadThreshold(), view.GetGCThreshold()); query.Start < threshold {
 		failure = pb.NewError(pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, "start_timestamp %d is below the GC threshold %d of shard %d",
 			query.Start, threshold, state.Descriptor.Id)
 		failure.Timestamp = uint64(threshold)
@@ -57,7 +57,7 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 // A refusal is returned as a *pb.Error.
 func (machine *Machine) HasVersion(key []byte, commit hlc.Timestamp, id tombstone.RequestID) (bool, error) {
 	state := machine.GetState()
-	readTimestamp := max(commit, state.GCThreshold)
+	readTimestamp := max(commit, state.GetReadThreshold())
 	view, failure := machine.acquireViewForState(state, keyspan.FromKey(key), readTimestamp)
 	if failure != nil {
 		return false, failure

@@ -145,7 +145,7 @@ func (machine *Machine) evaluateWrite(request *pb.WriteRequest, timestamp hlc.Ti
 		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, lsm.ErrClosed)
 	}
 	defer view.Release()
-	failure, err := evaluatePrecondition(view, precondition, timestamp, machine.state.GCThreshold)
+	failure, err := evaluatePrecondition(view, precondition, timestamp, machine.state.GetReadThreshold())
 	if err != nil {
 		return storedResult{}, fmt.Errorf("evaluate the precondition at timestamp %d: %w", timestamp, err)
 	}

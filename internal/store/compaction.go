@@ -132,7 +132,8 @@ func (store *Store) startCompactions() {
 		if !local.needsCompaction || local.isCompacting {
 			continue
 		}
-		options.EraseThrough = store.getShardErasureTarget(local.id, local.replica.GetCheckpointState().GCThreshold, physicalTime)
+		options.ReadThreshold = local.replica.GetCheckpointState().GetReadThreshold()
+		options.EraseThrough = store.getShardErasureTarget(local.id, options.ReadThreshold, physicalTime)
 		plan := local.replica.GetMachine().GetTree().PlanCompaction(options)
 		if local.needsCompaction = plan != nil; plan != nil {
 			candidates = append(candidates, candidate{local, plan})

@@ -114,11 +114,11 @@ func (store *Store) getShardErasureTarget(id identity.ShardID, gcThreshold, phys
 
 // advanceErasure makes a replica whose files are behind its target publish its GC threshold and compact.
 func (store *Store) advanceErasure(local *localShard, physicalTime hlc.Timestamp) {
-	published, applied := local.replica.GetCheckpointState().GCThreshold, local.replica.GetState().GCThreshold
-	target := store.getShardErasureTarget(local.id, applied, physicalTime)
+	published, applied := local.replica.GetCheckpointState(), local.replica.GetState()
+	target := store.getShardErasureTarget(local.id, applied.GetReadThreshold(), physicalTime)
 	switch {
 	case local.replica.GetMachine().GetTree().GetErasedThrough() >= target:
-	case published < min(applied, target):
+	case published.GCThreshold < min(applied.GCThreshold, target), published.GetReadThreshold() < min(applied.GetReadThreshold(), target):
 		local.replica.RequestCheckpoint()
 	default:
 		local.needsCompaction = true
@@ -147,7 +147,8 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
 	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue || store.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
-		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{Threshold: uint64(threshold)}}}, retryFailure)
+		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
+		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)
 	}
 }
 

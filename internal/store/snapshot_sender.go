@@ -75,7 +75,8 @@ func (store *Store) queueSnapshot(leader *replica.Replica, follower identity.Rep
 // isSnapshotNeeded reports whether the follower can still use the snapshot.
 func (store *Store) isSnapshotNeeded(transfer *outgoingSnapshot) bool {
 	node := transfer.follower.GetNode()
-	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed()
+	isResponsible := transfer.leader.IsLeader() || !transfer.leader.HasLeader() && !transfer.leader.IsClosed() ||
+		transfer.leader.IsBetweenLeaderAnd(node)
 	return isResponsible && store.options.Liveness.IsLive(node) &&
 		transfer.leader.GetState().Descriptor.FindReplica(node).GetReplicaID() == transfer.follower
 }

@@ -47,7 +47,7 @@ func (store *Store) ListReplicas() []ReplicaInfo {
 	for local := range store.listReplicas() {
 		tree := local.replica.GetMachine().GetTree().GetStats()
 		infos = append(infos, ReplicaInfo{
-			GCThreshold: local.replica.GetState().GCThreshold,
+			GCThreshold: local.replica.GetState().GetReadThreshold(),
 			Status:      local.replica.GetStatus(), Bytes: tree.TableBytes + tree.BufferBytes, RequestCount: local.load.requestCount,
 		})
 	}

@@ -857,8 +857,10 @@ type AdvanceGC struct {
 	// The results of request IDs with lower timestamps are evicted. Entries of format version 1 lack it:
 	// they evict and refuse every ID that is 10 minutes older than the command.
 	RequestThreshold uint64 `protobuf:"fixed64,8,opt,name=request_threshold,json=requestThreshold,proto3" json:"request_threshold,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Raises the read threshold to where pending and prepared writes keep the GC threshold from going.
+	PassesUnresolvedWrites bool `protobuf:"varint,12,opt,name=passes_unresolved_writes,json=passesUnresolvedWrites,proto3" json:"passes_unresolved_writes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *AdvanceGC) Reset() {
@@ -903,6 +905,13 @@ func (x *AdvanceGC) GetRequestThreshold() uint64 {
 		return x.RequestThreshold
 	}
 	return 0
+}
+
+func (x *AdvanceGC) GetPassesUnresolvedWrites() bool {
+	if x != nil {
+		return x.PassesUnresolvedWrites
+	}
+	return false
 }
 
 // GCPolicy says which versions garbage collection must keep. The directory has the current one, and
@@ -1930,6 +1939,8 @@ type Metadata struct {
 	OwnedSeals []*OwnedSeal `protobuf:"bytes,27,rep,name=owned_seals,json=ownedSeals,proto3" json:"owned_seals,omitempty"`
 	// The threshold of the last AdvanceGC, before holds and unresolved writes limited it.
 	RequestedGcThreshold uint64 `protobuf:"fixed64,35,opt,name=requested_gc_threshold,json=requestedGcThreshold,proto3" json:"requested_gc_threshold,omitempty"`
+	// The lowest readable timestamp, if it is above gc_threshold.
+	ReadThreshold uint64 `protobuf:"fixed64,37,opt,name=read_threshold,json=readThreshold,proto3" json:"read_threshold,omitempty"`
 	// In log order.
 	Recoveries    []*Recovery `protobuf:"bytes,40,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2109,6 +2120,13 @@ func (x *Metadata) GetOwnedSeals() []*OwnedSeal {
 func (x *Metadata) GetRequestedGcThreshold() uint64 {
 	if x != nil {
 		return x.RequestedGcThreshold
+	}
+	return 0
+}
+
+func (x *Metadata) GetReadThreshold() uint64 {
+	if x != nil {
+		return x.ReadThreshold
 	}
 	return 0
 }
@@ -2611,10 +2629,11 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12#\n" +
-	"\rrecords_spans\x18\x04 \x01(\bR\frecordsSpans\"V\n" +
+	"\rrecords_spans\x18\x04 \x01(\bR\frecordsSpans\"\x90\x01\n" +
 	"\tAdvanceGC\x12\x1c\n" +
 	"\tthreshold\x18\x01 \x01(\x06R\tthreshold\x12+\n" +
-	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\"\x99\x02\n" +
+	"\x11request_threshold\x18\b \x01(\x06R\x10requestThreshold\x128\n" +
+	"\x18passes_unresolved_writes\x18\f \x01(\bR\x16passesUnresolvedWrites\"\x99\x02\n" +
 	"\bGCPolicy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12/\n" +
 	"\x13history_nanoseconds\x18\x02 \x01(\x03R\x12historyNanoseconds\x12@\n" +
@@ -2693,7 +2712,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\x9a\t\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xc1\t\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2718,7 +2737,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x12=\n" +
 	"\vowned_seals\x18\x1b \x03(\v2\x1c.tidemark.shard.v1.OwnedSealR\n" +
 	"ownedSeals\x124\n" +
-	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12;\n" +
+	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12%\n" +
+	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
 	"recoveries\"g\n" +
