@@ -155,7 +155,8 @@ func BenchmarkMemory(b *testing.B) {
 	}{
 		{"invalid", 8_000_000, 0, 0, 256, 1, []string{"unary", "stream", "framed"}},
 		{"tiny", tinyCount, 0, 1, 256, 1, validInterfaces},
-		{"tiny-cross-shard", tinyCount, 0, 2, 256, 1, validInterfaces},
+		{"tiny-cross-shard", 204_800, 0, 2, 256, 1, validInterfaces}, // The limit of such a node.
+		{"most-tiny-cross-shard", tinyCount, 0, 2, 1024, 1, validInterfaces},
 		{"many-tiny", tinyCount, 0, 1, 512, 16, validInterfaces},
 		{"many-large", 4, largeBytes, 1, 512, 64, append([]string{"unary-shared", "go-grpc"}, validInterfaces...)},
 		{"many-large-cross-shard", 4, largeBytes, 2, 512, 64, validInterfaces},

@@ -134,6 +134,9 @@ func (proposer *proposer) checkPrepare(prepare *shardpb.Prepare) *pb.Error {
 	if failure := proposer.checkCrossShardCount(len(replica.state.Prepared), 2*maxCrossShardCount); failure != nil {
 		return failure
 	}
+	if failure := replica.checkMemoryLimits(prepare.Part, true); failure != nil {
+		return failure
+	}
 	return proposer.checkDiskSpace(prepare.Part)
 }
 

@@ -93,6 +93,11 @@ func (replica *Replica) Write(request *pb.WriteRequest, respond Responder) {
 		proposer.deferProposal(deferredProposal{proposal: proposal{write: request, respond: respond}})
 		return
 	}
+	// The refusal is final, so it waits until the log cannot hold an earlier attempt.
+	if failure := replica.checkMemoryLimits(request, isCrossShard); failure != nil {
+		respond(&pb.Response{Error: failure})
+		return
+	}
 	proposer.unapplied.addID(id)
 	previousSize := proposer.batch.GetSize()
 	proposer.batch.AddWrite(request)

@@ -68,6 +68,8 @@ type Replica struct {
 	// taskCount counts applies and checkpoints in flight. onStopped runs when it reaches zero.
 	taskCount int
 	onStopped func()
+
+	memoryLimits MemoryLimits
 }
 
 // Open returns the replica of machine, whose state must be its last checkpoint. It does nothing

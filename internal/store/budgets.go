@@ -5,6 +5,10 @@ import "time"
 // DefaultSnapshotBytesPerSecond is the default of Budgets.SnapshotBytesPerSecond.
 const DefaultSnapshotBytesPerSecond = 64 << 20
 
+// crossShardOperationBytes is the memory that a node needs for each operation of a cross-shard write. It may
+// decode the write as the gateway, as the home shard and as a participant, and then it fills the write buffers.
+const crossShardOperationBytes = 1 << 10
+
 // Budgets are the limits that all replicas of a node share.
 type Budgets struct {
 	BlockCacheBytes, PageCacheBytes int64
@@ -18,6 +22,10 @@ type Budgets struct {
 	ProposalBytes int64
 	// ReadResultBytes bounds the pages that workers are building, or have passed to the event loop.
 	ReadResultBytes int64
+	// CrossShardOperationCount is that of replica.MemoryLimits.
+	CrossShardOperationCount int
+	// TombstoneBytes is the memory of the node's range tombstones from which it refuses large purges, or zero for no limit.
+	TombstoneBytes int64
 	// LogBytes is the size at which the log is truncated. A lagging follower can hold it at twice that.
 	LogBytes     int64
 	SegmentBytes int64
@@ -54,5 +62,8 @@ func DivideMemory(memoryBytes int64) Budgets {
 		SnapshotBytesPerSecond: DefaultSnapshotBytesPerSecond,
 		SnapshotCount:          int(min(max(memoryBytes/(64<<20), 2), maxRunningSnapshotCount)),
 		ScrubPeriod:            7 * 24 * time.Hour,
+
+		CrossShardOperationCount: int(memoryBytes / crossShardOperationBytes),
+		TombstoneBytes:           memoryBytes / 4,
 	}
 }

@@ -36,8 +36,8 @@ func TestResultsExpireAfterTheHistoryIsRaised(t *testing.T) {
 	assert.True(t, isEvicted(time.Hour))
 }
 
-func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
-	const memoryBytes, purgeCount, spansPerPurge, boundBytes = 2 << 20, 20, 50, 2 << 10
+func TestTombstonesOfSmallPurgesStayWithinTheNodesMemory(t *testing.T) {
+	const memoryBytes, purgeCount, spansPerPurge, boundBytes = 2 << 20, 60, 16, 2 << 10
 	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
 	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
 	for purgeIndex := range purgeCount {

@@ -1,5 +1,10 @@
 package store
 
+import (
+	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/replica"
+)
+
 // maxUnpublishedStateBytes bounds the deduplication results and tombstones that a replica's next checkpoint or split writes anew.
 const maxUnpublishedStateBytes = 4 << 20
 
@@ -14,7 +19,9 @@ type stateMemory struct {
 // chargeStateMemory updates maintenance.state, and checkpoints the replicas that have much unpublished state.
 func (store *Store) chargeStateMemory() {
 	var state stateMemory
+	var replicaCount int64
 	for local := range store.listReplicas() {
+		replicaCount++
 		machine := local.replica.GetMachine()
 		results := machine.GetResultStats()
 		tombstoneBytes, unpublishedBytes := machine.GetTree().EstimateTombstoneBytes()
@@ -29,6 +36,25 @@ func (store *Store) chargeStateMemory() {
 	store.engine.ReserveCacheBytes(state.cacheBytes - store.maintenance.state.cacheBytes)
 	store.maintenance.state = state
 	store.maintenance.compactions.stateBufferBytes.Store(min(totalBytes-state.cacheBytes, budgets.WriteBufferBytes*3/4))
+	store.setMemoryLimits(replicaCount)
+}
+
+// setMemoryLimits lets each shard's tombstones take what the others leave of the budget. A shard always
+// gets an equal share, so that the purges of one shard cannot block those of another.
+func (store *Store) setMemoryLimits(replicaCount int64) {
+	budgets := &store.options.Budgets
+	freeBytes := budgets.TombstoneBytes - store.maintenance.state.tombstoneBytes
+	for local := range store.listReplicas() {
+		if local.id == identity.DirectoryShardID { // The directory must stay writable.
+			continue
+		}
+		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}
+		if budgets.TombstoneBytes > 0 {
+			usedBytes, _ := local.replica.GetMachine().GetTree().EstimateTombstoneBytes()
+			limits.TombstoneBytes = max(usedBytes+freeBytes, budgets.TombstoneBytes/replicaCount)
+		}
+		local.replica.SetMemoryLimits(limits)
+	}
 }
 
 // getBufferBudget returns the present limit of the write buffers. It is safe for concurrent use.
