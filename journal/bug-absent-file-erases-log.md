@@ -13,7 +13,7 @@ The scrub and `verify` do not count a learner as a peer. With peers, the start d
 | Absent or incomplete | Kept | Until |
 |---|---|---|
 | A table, the manifest, or the first segments | The replica's log, and the tables that the manifest does not name | A leader's snapshot is complete. The log outlasts another peer's snapshot if it continues that. |
-| Any other segment | Every segment. The node copies the valid prefix to higher segment numbers, and more of it at a start that finds the file back. | Every replica of the node has caught up |
+| Any other segment | Every segment. The node copies the usable entries to higher segment numbers, and more of it at a start that finds the file back. | Every replica of the node has caught up |
 
 A kept log refuses the snapshot of a peer that does not lead and ends before the log starts. With two damaged disks and no leader, that alone would block the repair. So the refusal
 names the entry before the log, the peer commits it and takes a checkpoint, and a segment now retires only once the durable commit index covers it.
@@ -24,8 +24,9 @@ A second corrupt manifest used to replace `MANIFEST.damaged`, the only record of
 **Failed attempts.** Refusing to start after a gap in the segment numbers failed 21 of 2,500 simulation seeds, which expect an automatic repair. Keeping the log also after
 corruption found at run time turned, with an old manifest, the loss of one shard into that of the node. The file `data-loss` now names the shards whose loss it has recorded, for the same reason.
 
-**Limits.** After a reboot, a missing last segment looks like an old copy of the disk. On a disk without room for a second copy of the log, a corrupt segment is still cut in place.
-Kept files give way to a leader's snapshot that does not fit.
+**Limits.** After a reboot, a missing last segment looks like an old copy of the disk.
+Kept files give way to a leader's snapshot that does not fit. Later testers found [a skipped copy](bug-set-aside-no-room.md), [ignored segments](bug-returned-segment-hides-log.md),
+[reused table numbers](bug-table-number-reuse.md) and [a blocked recovery](bug-corrupt-child-blocks-recover.md).
 
 **Tests.** `TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite` (13 of its 16 cases failed), `TestTwoKeptLogsAreRepairedWithoutALeaderOrAnOperator`, `TestOrphanLogRecordsItsLossOnce`,
 `TestSetAsideSegmentsAreRemovedAfterTheRepair`, `TestSecondCorruptManifestKeepsTheFirst`, `TestSoleVoterLosesNothingIfAFileIsAbsentForOneStart`,

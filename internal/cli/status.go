@@ -170,7 +170,8 @@ restored from a backup or snapshot, or otherwise lost synced data. A reboot or p
 If a missing node can return, start it instead: the shards then recover by themselves, without risk.`
 
 const dataLossRisk = `RISK: nodes %v are known to have lost data. The writes and purges that only they and the missing
-nodes had logged are lost for good: rows can disappear, and purged rows can return.`
+nodes had logged are lost for good: rows can disappear, and purged rows can return.
+If a file of theirs was only absent, put it back first: until this recovery they keep the log that depends on it.`
 
 const discardedShardsRisk = `RISK: the nodes that answer have lost the splits that created shards %v. Those shards are
 discarded with everything written to them since. If one of them still serves, export its rows first.`

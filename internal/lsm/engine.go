@@ -315,14 +315,22 @@ func (engine *Engine) retireTree(shardID identity.ShardID) {
 
 // RemoveShard closes the shard's tree and durably removes its checkpoint, if it has them.
 func (engine *Engine) RemoveShard(shardID identity.ShardID) error {
+	return engine.removeCheckpoint(shardID, engine.manifest.GetCheckpoint(uint64(shardID)).GetReplicaId())
+}
+
+// DiscardShard is RemoveShard for a replica that has not left its shard, and so may be created again.
+func (engine *Engine) DiscardShard(shardID identity.ShardID) error {
+	return engine.removeCheckpoint(shardID, 0)
+}
+
+func (engine *Engine) removeCheckpoint(shardID identity.ShardID, removedReplicaID uint64) error {
 	engine.retireTree(shardID)
-	checkpoint := engine.manifest.GetCheckpoint(uint64(shardID))
-	if checkpoint == nil {
+	if engine.manifest.GetCheckpoint(uint64(shardID)) == nil {
 		return nil
 	}
 	defer engine.tryRemoveObsoleteFiles()
 	return engine.commitChanges(&manifestpb.Change{
-		Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: uint64(shardID), ReplicaId: checkpoint.ReplicaId},
+		Kind: manifestpb.ChangeKind_CHANGE_KIND_REMOVE, Checkpoint: &manifestpb.Checkpoint{ShardId: uint64(shardID), ReplicaId: removedReplicaID},
 	})
 }
 

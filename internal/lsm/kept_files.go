@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/manifest"
+	"github.com/wilvane/tidemark/internal/table"
 )
 
 // damagedManifestName holds the first corrupt manifest, or is empty for a missing or stale one. While it exists, Open removes no table.
@@ -64,6 +65,13 @@ func (engine *Engine) KeepObsoleteFiles() error {
 	engine.kept.isPresent.Store(true)
 	engine.pinKeptFiles()
 	return engine.syncDirectory()
+}
+
+// SkipTableNumbers gives every new table a number above lastNumber.
+func (engine *Engine) SkipTableNumbers(lastNumber uint64) {
+	engine.files.mutex.Lock()
+	defer engine.files.mutex.Unlock()
+	engine.files.lastNumber = max(engine.files.lastNumber, table.Number(lastNumber))
 }
 
 // pinKeptFiles runs before any removal.

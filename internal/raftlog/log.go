@@ -45,8 +45,12 @@ type Options struct {
 	// OnDataLoss, if not nil, runs in Open when synced batches are known to be missing, before any
 	// file changes. Its error fails Open.
 	OnDataLoss func(cause error) error
-	// IsRestorable reports whether a replica may still lack entries of a log that was set aside. It is required with OnDataLoss.
+	// IsRestorable reports whether a replica may still lack entries of a log that was set aside. It and the next two are required with OnDataLoss.
 	IsRestorable func(GroupKey) bool
+	// GetCheckpointIndex returns the applied index of a replica's checkpoint, or zero.
+	GetCheckpointIndex func(GroupKey) uint64
+	// CheckCopySpace runs before Open copies byteCount bytes of such a log. Without space or an error, Open gives up those entries.
+	CheckCopySpace func(byteCount uint64) (hasSpace bool, err error)
 }
 
 // GroupKey identifies one replica's log.

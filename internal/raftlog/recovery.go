@@ -45,10 +45,14 @@ func (log *Log) recoverFiles() error {
 	}
 	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
 	if cause := log.findDataLoss(summary); cause != nil && log.options.OnDataLoss != nil {
+		isSetAside, err := log.shouldSetAside(live)
+		if err != nil {
+			return fmt.Errorf("%w; %w", cause, err)
+		}
 		if err := log.options.OnDataLoss(cause); err != nil {
 			return err
 		}
-		if log.shouldSetAside(live, summary) {
+		if isSetAside {
 			if live, err = log.startGeneration(live); err != nil {
 				return err
 			}

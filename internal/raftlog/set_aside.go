@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,20 +8,17 @@ import (
 	"slices"
 
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
 // A segment that is missing or incomplete may return, and the others may hold the last copy of a write. After a loss, Open
-// therefore sets the log aside, and starts a generation with higher segment numbers. Each Open then copies what the
-// valid prefix of an earlier generation has beyond the live one, until the node has been repaired.
+// therefore sets the log aside, and starts a generation with higher segment numbers. Each Open then copies what an
+// earlier generation has beyond the live one, until the node has been repaired.
 
 const (
 	// startSuffix ends the name of an empty file whose number is the first of a generation.
 	startSuffix = ".start"
 	// generationGap leaves room for absent segments after the last one of a generation.
 	generationGap = 1 << 20
-	// restoreChunkBytes bounds the entries that a copy holds in memory.
-	restoreChunkBytes = 4 << 20
 )
 
 // generation is the part of a log's directory from one start file to the next.
@@ -64,21 +60,17 @@ func (listed generation) listSegmentNumbers() (numbers []uint64) {
 	return numbers
 }
 
-// hasRoomFor reports whether the disk can take a copy of the valid prefix in summary, and as much again.
-func (log *Log) hasRoomFor(summary *Summary) bool {
-	var byteCount uint64
-	for _, segment := range summary.Segments {
-		byteCount += uint64(segment.ValidBytes)
+// shouldSetAside is false if a copy of live does not fit, and an operator has accepted that it is cut off in place.
+func (log *Log) shouldSetAside(live generation) (bool, error) {
+	source, err := log.readGeneration(live)
+	if err != nil {
+		return false, err
 	}
-	usage, err := log.options.FS.GetDiskUsage(log.options.Directory)
-	return err != nil || usage.AvailableBytes >= 2*byteCount // The copy reports a failing disk.
-}
-
-// shouldSetAside is false for a log that lacks no segment between its first and last, on a disk without room for a copy.
-// Such a log continues in place.
-func (log *Log) shouldSetAside(live generation, summary *Summary) bool {
-	numbers := live.listSegmentNumbers()
-	return len(numbers) == 0 || numbers[len(numbers)-1]-numbers[0] >= uint64(len(numbers)) || log.hasRoomFor(summary)
+	var byteCount int
+	for _, group := range source.groups {
+		byteCount += group.GetEntryBytes(0, group.GetLastIndex()+1)
+	}
+	return log.options.CheckCopySpace(uint64(byteCount))
 }
 
 // startGeneration durably ends previous. The new generation has its spares.
@@ -99,7 +91,7 @@ func (log *Log) startGeneration(previous generation) (generation, error) {
 	return next, errors.Join(file.Sync(), file.Close(), log.options.FS.SyncDirectory(log.options.Directory))
 }
 
-// restoreGenerations copies the groups of earlier that are more recent than the live ones.
+// restoreGenerations copies what the groups of earlier have beyond the live ones.
 func (log *Log) restoreGenerations(earlier []generation) error {
 	log.setAsideTimestamp = hlc.MaxTimestamp
 	for _, restored := range earlier {
@@ -109,33 +101,20 @@ func (log *Log) restoreGenerations(earlier []generation) error {
 		for _, number := range restored.listSegmentNumbers() {
 			log.setAsideNames = append(log.setAsideNames, formatFileName(number, segmentSuffix))
 		}
-		source := &Log{options: log.options, groupsByKey: map[GroupKey]*Group{}}
-		summary, err := source.replayGeneration(restored)
-		if err != nil && !errors.Is(err, errRefusedSegment) {
+		source, err := log.readGeneration(restored)
+		if err != nil {
 			return err
 		}
-		isRefused, lowestTimestamp := err != nil, hlc.MaxTimestamp
-		for _, segment := range summary.Segments {
-			lowestTimestamp = min(lowestTimestamp, segment.LowestTimestamp)
-		}
-		if log.setAsideTimestamp = min(log.setAsideTimestamp, lowestTimestamp); isRefused || summary.Corruption != nil {
+		if log.setAsideTimestamp = min(log.setAsideTimestamp, source.lowestTimestamp); source.intactSummary == nil {
 			log.setAsideTimestamp = 0
-		} else if err := log.cutStaleBytes(summary); err != nil {
+		} else if err := log.cutStaleBytes(source.intactSummary); err != nil {
 			return err
 		}
-		if isRefused || !log.hasRoomFor(summary) {
-			continue
-		}
-		for _, group := range source.groups {
-			if err == nil && !group.isReservation() && group.isMoreRecentThan(log.groupsByKey[group.key]) && log.options.IsRestorable(group.key) {
-				err = log.restoreGroup(group, lowestTimestamp)
-			}
-		}
-		if err := errors.Join(err, source.Close()); err != nil {
+		if err := errors.Join(log.restoreGroups(source), source.closeFiles()); err != nil {
 			return fmt.Errorf("copy the entries of the segments that are set aside: %w", err)
 		}
 	}
-	return log.writeBatchesDurably()
+	return nil
 }
 
 // cutStaleBytes removes what the segments of summary have left from an earlier use of their files.
@@ -150,64 +129,6 @@ func (log *Log) cutStaleBytes(summary *Summary) error {
 		}
 	}
 	return nil
-}
-
-// isMoreRecentThan compares the last entries as a Raft election does. other may be nil.
-func (group *Group) isMoreRecentThan(other *Group) bool {
-	return other == nil || cmp.Or(
-		cmp.Compare(group.getTerm(group.GetLastIndex()), other.getTerm(other.GetLastIndex())), cmp.Compare(group.GetLastIndex(), other.GetLastIndex())) > 0
-}
-
-// restoreGroup replaces the entries of the live group with those of source, which belongs to an earlier generation.
-// The result is unverified, and keeps the later of the two terms.
-func (log *Log) restoreGroup(source *Group, lowestTimestamp hlc.Timestamp) error {
-	group := log.getOrCreateGroup(source.key)
-	state := HardState{Term: group.state.Term, Vote: group.state.Vote, RejoinTimestamp: max(group.state.RejoinTimestamp, source.state.RejoinTimestamp)}
-	if source.state.Term > state.Term {
-		state.Term, state.Vote = source.state.Term, source.state.Vote
-	}
-	group.isOpened = true
-	defer func() { group.isOpened = false }()
-	for previousIndex := source.baseIndex; ; {
-		entries, err := source.readRestoredEntries(previousIndex + 1)
-		if err != nil {
-			return err
-		}
-		record := Record{Key: source.key, State: state, PreviousIndex: previousIndex, PreviousTerm: source.getTerm(previousIndex)}
-		previousIndex += uint64(len(entries))
-		record.State.Commit = min(source.state.Commit, previousIndex)
-		if group.writeRecord(&record, entries, lowestTimestamp); len(log.batches) > 1 || len(log.batches[0].buffer) >= restoreChunkBytes {
-			err = log.writeBatchesDurably()
-		}
-		if err != nil || previousIndex == source.GetLastIndex() {
-			return err
-		}
-	}
-}
-
-// readRestoredEntries reads the entries from firstIndex on, until they fill a chunk or a segment.
-func (group *Group) readRestoredEntries(firstIndex uint64) (entries []raft.Entry, err error) {
-	log, byteCount := group.log, int64(0)
-	for _, location := range group.slots[firstIndex-group.baseIndex-1:] {
-		segment, segmentPath := log.getSegment(location.segment), log.getPath(location.segment, segmentSuffix)
-		if segment.file == nil {
-			if segment.file, err = log.options.FS.Open(segmentPath); err != nil {
-				return nil, err
-			}
-		}
-		data := make([]byte, location.length)
-		if count, err := segment.file.ReadAt(data, int64(location.offset)); count < len(data) {
-			return nil, fmt.Errorf("read %s: %w", segmentPath, err)
-		}
-		if computeChecksum(data) != location.checksum {
-			return nil, fmt.Errorf("read %s: %w: the entry at offset %d has changed", segmentPath, ErrCorruption, location.offset)
-		}
-		entries = append(entries, raft.Entry{Index: firstIndex + uint64(len(entries)), Term: location.term, Data: data})
-		if byteCount += int64(len(data) + raft.EntryOverheadBytes); byteCount >= min(restoreChunkBytes, log.options.SegmentBytes) {
-			break
-		}
-	}
-	return entries, nil
 }
 
 // writeBatchesDurably writes the waiting batches. It blocks, so only Open may call it.

@@ -37,6 +37,8 @@ type lossRecord struct {
 	isChanged, isSaving bool
 	// orphanShardIDs may have a log but no checkpoint, because of a loss that is recorded already.
 	orphanShardIDs []uint64
+	// acceptedShardIDs were corrupt at a start with the acceptance file, and have not been verified since. They are not saved.
+	acceptedShardIDs []identity.ShardID
 	// suspectTables are the numbers of the tables that a start must verify, because their replica has found corruption.
 	suspectTables []uint64
 	// waiters run when the current contents are durable.
@@ -106,6 +108,7 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 		return
 	}
 	record.completeShards[id], record.isChanged = descriptor.GetKeySpan(), true
+	record.acceptedShardIDs = slices.DeleteFunc(record.acceptedShardIDs, func(acceptedID identity.ShardID) bool { return acceptedID == id })
 	record.orphanShardIDs = slices.DeleteFunc(record.orphanShardIDs, func(orphanID uint64) bool { return orphanID == uint64(id) })
 	if !descriptor.FindReplica(store.options.NodeID).IsVoter() {
 		record.unsavedShards[id] = true

@@ -85,6 +85,7 @@ func (store *Store) removeKeptLog(kept *keptLog, done func()) {
 // accepted their loss. It returns the machines that can start: one whose log has a gap waits for a snapshot instead.
 func (store *Store) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.Recovered, machines []*shard.Machine) ([]*shard.Machine, error) {
 	if isAccepted, err := store.options.isLossAccepted(); isAccepted || err != nil {
+		store.loss.acceptedShardIDs = store.ListCorruptShards()
 		return machines, err
 	}
 	isManifestStale := false

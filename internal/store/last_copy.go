@@ -6,10 +6,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
+	"syscall"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -63,6 +66,63 @@ func (store *Store) recordLogLoss(cause error) error {
 		return err
 	}
 	return store.recordNodeLoss(cause)
+}
+
+// checkLogCopySpace is raftlog.Options.CheckCopySpace. A node that started without the copy would offer a recovery a shorter log than it has.
+func (store *Store) checkLogCopySpace(byteCount uint64) (hasSpace bool, err error) {
+	options := &store.options
+	usage, err := store.volumes.GetDiskUsage(filepath.Join(options.DataDirectory, logDirectoryName))
+	if err != nil {
+		return false, err
+	}
+	requiredBytes := byteCount + options.Budgets.getLogReserve(usage)
+	if byteCount == 0 || usage.AvailableBytes >= requiredBytes {
+		return true, nil
+	}
+	shortage := fmt.Errorf("a copy of the log's intact entries needs %d free bytes, but the volume has %d", requiredBytes, usage.AvailableBytes)
+	if isAccepted, err := options.isLossAccepted(); err != nil {
+		return false, err
+	} else if !isAccepted {
+		return false, fmt.Errorf("%w; node %d keeps its files, because they may hold the last copy of a write. Free that space and start again. "+
+			"To give up the entries that need the copy, which is safe if `tidemark status` shows every shard as available, create the empty file %s",
+			shortage, options.NodeID, options.getAcceptancePath())
+	}
+	options.Logger.Error("giving up log entries, because their loss is accepted", "error", shortage)
+	return false, nil
+}
+
+// makeCheckpointLookup returns raftlog.Options.GetCheckpointIndex. recoverReplicas reports unreadable metadata.
+func makeCheckpointLookup(recovered []lsm.Recovered) func(raftlog.GroupKey) uint64 {
+	getIndexes := sync.OnceValue(func() map[raftlog.GroupKey]uint64 {
+		indexesByKey := map[raftlog.GroupKey]uint64{}
+		for _, found := range recovered {
+			if checkpoint, err := shard.ReadCheckpointState(found.Metadata); err == nil {
+				indexesByKey[raftlog.GroupKey{ShardID: found.ShardID, ReplicaID: found.ReplicaID}] = checkpoint.AppliedIndex
+			}
+		}
+		return indexesByKey
+	})
+	return func(key raftlog.GroupKey) uint64 { return getIndexes()[key] }
+}
+
+// discardAcceptedChild frees the span of a corrupt replica whose loss an operator has accepted, for a snapshot from before
+// its split. If no peer has that split, no snapshot can repair the child, and its parent cannot recover without the span.
+func (store *Store) discardAcceptedChild(child *localShard, snapshot *incomingSnapshot) {
+	if child.corruption == nil || child.keptLog != nil || child.isBusy || store.incoming[child.id] != nil ||
+		!slices.Contains(store.loss.acceptedShardIDs, child.id) || !snapshot.spec.Span.ContainsSpan(child.span) {
+		return
+	}
+	child.isBusy = true
+	store.runTask(env.TaskFlush, func() error { return store.engine.DiscardShard(child.id) }, func(err error) {
+		switch child.isBusy = false; {
+		case errors.Is(err, syscall.ENOSPC): // The next snapshot tries again.
+		case err != nil:
+			store.fail(fmt.Errorf("discard shard %d: %w", child.id, err))
+		default:
+			store.options.Logger.Error("discarded a corrupt replica whose loss is accepted, for a copy from before its split", "shard", child.id)
+			store.releaseShard(child)
+		}
+	})
 }
 
 // listUnusableLogs returns the groups of the log that continue none of machines, without those of removed replicas.

@@ -169,6 +169,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		if other.replica != nil {
 			other.replica.QueryLeader()
 		}
+		store.discardAcceptedChild(other, snapshot)
 		return makeRefusal("the span overlaps the replica of shard %d", other.id)
 	}
 	switch {

@@ -154,7 +154,8 @@ func Open(options Options) (*Store, error) {
 		SegmentBytes: options.Budgets.SegmentBytes, CacheBytes: options.Budgets.EntryCacheBytes,
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
-		IsRestorable: func(key raftlog.GroupKey) bool { return store.loss.isAffected(key.ShardID) },
+		IsRestorable:       func(key raftlog.GroupKey) bool { return store.loss.isAffected(key.ShardID) },
+		GetCheckpointIndex: makeCheckpointLookup(recovered), CheckCopySpace: store.checkLogCopySpace,
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())
@@ -174,6 +175,9 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(err, store.Close())
 	}
 	store.clearSuspectTables()
+	if store.loss.hasLoss { // An absent table may return. If the manifest does not name it, only the clock gives a higher number.
+		store.engine.SkipTableNumbers(uint64(max(options.Loop.GetWallTime().UnixMilli(), 0)))
+	}
 	if err := options.removeAcceptanceFile(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
