@@ -86,8 +86,8 @@ func (batch *Batch) RequireNotDeleted(requiresHistory bool) {
 	}
 }
 
-// SetSourceTimestamp marks the write of the preceding precondition's key as a copy of a version with the timestamp
-// source, or as the removal of such a copy. ScanVersions returns source. It changes no read and no range delete.
+// SetSourceTimestamp marks the write of the preceding precondition's key as the undo of the version with the
+// timestamp source. RequireNotDeleted ignores such a delete. It changes no read and no range delete.
 func (batch *Batch) SetSourceTimestamp(source Timestamp) {
 	if batch.precondition != nil {
 		batch.precondition.SourceTimestamp = uint64(source)

@@ -468,8 +468,8 @@ type Precondition struct {
 	IfAbsent bool `protobuf:"varint,3,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
 	// No range delete may match.
 	IfNotPurged *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
-	// If not zero, the write of the key copies a version with this timestamp, or removes such a copy. A write within one
-	// shard stores it for ScanVersions. It changes no read and no range delete.
+	// If not zero, the write of the key undoes the version with this timestamp. A write within one shard stores it, so
+	// that includes_point_deletes ignores such a delete. It changes no read and no range delete.
 	SourceTimestamp uint64 `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -1077,10 +1077,8 @@ type Version struct {
 	DeletedTimestamp uint64 `protobuf:"fixed64,4,opt,name=deleted_timestamp,json=deletedTimestamp,proto3" json:"deleted_timestamp,omitempty"`
 	// That of the key's next put.
 	OverwrittenTimestamp uint64 `protobuf:"fixed64,5,opt,name=overwritten_timestamp,json=overwrittenTimestamp,proto3" json:"overwritten_timestamp,omitempty"`
-	// That of the put's Precondition.
-	SourceTimestamp uint64 `protobuf:"fixed64,6,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -1144,13 +1142,6 @@ func (x *Version) GetDeletedTimestamp() uint64 {
 func (x *Version) GetOverwrittenTimestamp() uint64 {
 	if x != nil {
 		return x.OverwrittenTimestamp
-	}
-	return 0
-}
-
-func (x *Version) GetSourceTimestamp() uint64 {
-	if x != nil {
-		return x.SourceTimestamp
 	}
 	return 0
 }
@@ -1830,14 +1821,13 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x06R\x0estartTimestamp\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x06R\rreadTimestamp\x12\x1d\n" +
 	"\n" +
-	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xdc\x01\n" +
+	"older_than\x18\x04 \x01(\x06R\tolderThan\"\xb1\x01\n" +
 	"\aVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x12+\n" +
 	"\x11deleted_timestamp\x18\x04 \x01(\x06R\x10deletedTimestamp\x123\n" +
-	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\x12)\n" +
-	"\x10source_timestamp\x18\x06 \x01(\x06R\x0fsourceTimestamp\"\x8d\x01\n" +
+	"\x15overwritten_timestamp\x18\x05 \x01(\x06R\x14overwrittenTimestamp\"\x8d\x01\n" +
 	"\x14ScanVersionsResponse\x120\n" +
 	"\bversions\x18\x01 \x03(\v2\x14.tidemark.v1.VersionR\bversions\x12C\n" +
 	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +

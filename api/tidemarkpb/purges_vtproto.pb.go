@@ -907,12 +907,6 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SourceTimestamp != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceTimestamp))
-		i--
-		dAtA[i] = 0x31
-	}
 	if m.OverwrittenTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OverwrittenTimestamp))
@@ -1846,9 +1840,6 @@ func (m *Version) SizeVT() (n int) {
 		n += 9
 	}
 	if m.OverwrittenTimestamp != 0 {
-		n += 9
-	}
-	if m.SourceTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -4215,16 +4206,6 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OverwrittenTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimestamp", wireType)
-			}
-			m.SourceTimestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SourceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -7672,16 +7653,6 @@ func (m *Version) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OverwrittenTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimestamp", wireType)
-			}
-			m.SourceTimestamp = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SourceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

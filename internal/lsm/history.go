@@ -26,8 +26,6 @@ type HistoryQuery struct {
 type HistoricalVersion struct {
 	Key, Value                                        []byte
 	Timestamp, DeletedTimestamp, OverwrittenTimestamp hlc.Timestamp
-	// SourceTimestamp is zero unless the put stored one.
-	SourceTimestamp hlc.Timestamp
 }
 
 // historyPage is the state of one ScanHistory.
@@ -110,7 +108,7 @@ func (page *historyPage) addEntry(entry *table.Entry) {
 	if entry.IsDelete || entry.Timestamp > page.ReadTimestamp || newer.Timestamp <= page.Start {
 		return
 	}
-	version := HistoricalVersion{Key: newer.Key, Timestamp: entry.Timestamp, SourceTimestamp: entry.GetSourceTimestamp()}
+	version := HistoricalVersion{Key: newer.Key, Timestamp: entry.Timestamp}
 	commit := page.view.tombstones.FindHidingCommit(entry.Key, entry.Timestamp, min(newer.Timestamp, page.ReadTimestamp), page.hidingCommit)
 	switch {
 	case commit != 0:

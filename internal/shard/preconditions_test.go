@@ -44,7 +44,7 @@ func TestPreconditionOnPointDeletes(t *testing.T) {
 	}
 }
 
-func TestSourceTimestampIsStoredAndDoesNotChangeTheRule(t *testing.T) {
+func TestSourceTimestampDoesNotChangeTheRule(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		script := newScript(t, seed)
@@ -55,10 +55,6 @@ func TestSourceTimestampIsStoredAndDoesNotChangeTheRule(t *testing.T) {
 			isStored, err := machine.HasVersion([]byte("k"), 20, shardpb.ConvertRequestID(&pb.RequestId{ClientId: 100, Sequence: 1, Timestamp: 1}))
 			require.NoError(t, err)
 			require.True(t, isStored)
-			span := parseSpan("[a,m)")
-			page, err := machine.ScanVersions(&pb.ScanVersionsRequest{Span: pb.NewSpan(span), StartTimestamp: 21, ReadTimestamp: 21}, span)
-			require.NoError(t, err)
-			require.EqualValues(t, 5, page.Versions[0].SourceTimestamp)
 			return ""
 		})
 		script.runLine("22 write [a,m) cutoff:20")

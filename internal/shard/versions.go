@@ -38,7 +38,6 @@ func (machine *Machine) ScanVersions(request *pb.ScanVersionsRequest, span keysp
 		page.Versions = append(page.Versions, &pb.Version{
 			Key: version.Key, Value: version.Value, Timestamp: uint64(version.Timestamp),
 			DeletedTimestamp: uint64(version.DeletedTimestamp), OverwrittenTimestamp: uint64(version.OverwrittenTimestamp),
-			SourceTimestamp: uint64(version.SourceTimestamp),
 		})
 	}
 	if remaining == nil {

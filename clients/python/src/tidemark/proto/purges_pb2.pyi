@@ -194,20 +194,18 @@ class ScanVersionsRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., start_timestamp: _Optional[int] = ..., read_timestamp: _Optional[int] = ..., older_than: _Optional[int] = ...) -> None: ...
 
 class Version(_message.Message):
-    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp", "source_timestamp")
+    __slots__ = ("key", "value", "timestamp", "deleted_timestamp", "overwritten_timestamp")
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     DELETED_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     OVERWRITTEN_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
-    SOURCE_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     key: bytes
     value: bytes
     timestamp: int
     deleted_timestamp: int
     overwritten_timestamp: int
-    source_timestamp: int
-    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[bytes] = ..., value: _Optional[bytes] = ..., timestamp: _Optional[int] = ..., deleted_timestamp: _Optional[int] = ..., overwritten_timestamp: _Optional[int] = ...) -> None: ...
 
 class ScanVersionsResponse(_message.Message):
     __slots__ = ("versions", "next_request")
