@@ -13,9 +13,11 @@ node, until it returns or is declared destroyed.
 
 **What is left.** No running node may know of it: every disk that answers is from before it joined. The running nodes then have the same bytes as in a run in which it never
 joined, and there erasure must proceed, so no fix exists. A node that restarts between its reload of the records and its next report also forgets the given-up copy.
-Once the stopped node returns, its report is a regression, and receipts say so.
+Once the stopped node returns, its first report registers it, its next one is a regression, and receipts say so. That was at first untrue of
+[a node that had joined between two recoveries](bug-node-between-recoveries.md).
 
 **Tests.** `TestErasureWaitsForAStoppedNodeWhoseRegistrationWasGivenUp` and `TestStoppedVoterWhoseRegistrationWasGivenUpIsRegisteredAgain` in `internal/directory`.
-`TestErasureWaitsForANodeThatNoRunningNodeKnows` is expected to fail.
+`TestErasureWaitsForANodeThatNoRunningNodeKnows` is expected to fail. `GetRoutes` omits a node without an address, which
+`TestReplicaOnANodeWithoutAnAddressIsSkipped` covers for the Go client. The Python and Node.js clients use only their configured endpoints.
 
 **Cost.** One field in the report. After such a recovery, erasure can wait for a node that the operator had removed in the given-up history, until `node declare-destroyed` is repeated.

@@ -20,7 +20,10 @@ two histories, so the existing rules rebuild the replicas, remove the children a
 learn of the replacement from the directory and do the same, because only descriptors that overlap are compared.
 
 Two histories with disjoint quorums cannot both do so, since neither has the proof. If the other history has the higher epoch and no leader, the replica
-is rebuilt at once as before, because the election may need it. After a recovery of the directory, shard IDs continue at the epoch times 1,000,000.
+is rebuilt at once as before, because the election may need it. Its node and its peers then keep the replacement in memory, and request it from each later leader.
+After a recovery of the directory, shard IDs continue at the epoch times 1,000,000, and node IDs skip a number that depends on the epoch.
+
+The first version [did not survive one kill in that election](bug-epoch-election-kill.md).
 
 Rejected: a proof by the surviving leader, from the directory's descriptor of the other history. Its knowledge of its followers can be older than that
 history's recovery.
@@ -29,8 +32,10 @@ history's recovery.
 
 - If a move has given each history a quorum of its own, both serve, and `status` warns. No fix exists: exchange the order of the two recoveries, and restore the
   shared node to its disk of the first. Every node then has the same bytes, except for readings of clocks.
-- If no replica of the first history's parent returns while the other history has a leader, nothing records the replacement. Its children stay, and `status` warns.
-- By reading, both histories of the directory can assign one node ID to two new nodes.
+- If no replica of the first history's parent returns while the other history has a leader, nothing records the replacement. Its children stay, and `status` warns
+  of each one on a running node. Erasure waits for that node. Both failed if the node had [joined between the recoveries](bug-node-between-recoveries.md).
+- The replacement is also lost if every node that knows it restarts after the last such replica is rebuilt, and before a leader has logged it.
+- Both histories of the directory can still assign one node ID to two new nodes, with a probability of about one in a million for each pair of them.
 
 [The runbook](../docs/runbook.md#after-a-recovery) has the remedy.
 

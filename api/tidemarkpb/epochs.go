@@ -80,6 +80,19 @@ func (descriptor *ShardDescriptor) MergeReplacements(replacements []*ShardRecove
 	return lineage, isChanged
 }
 
+// AppendReplacements appends to known each of recoveries that has replaced an epoch, unless known has an equal one.
+func AppendReplacements(known, recoveries []*ShardRecovery) []*ShardRecovery {
+	for _, recovery := range recoveries {
+		isEqual := func(other *ShardRecovery) bool {
+			return other.IsSame(recovery) && slices.Equal(other.ReplacedEpochs, recovery.ReplacedEpochs)
+		}
+		if len(recovery.ReplacedEpochs) > 0 && !slices.ContainsFunc(known, isEqual) {
+			known = append(known, recovery)
+		}
+	}
+	return known
+}
+
 // HasHistoryOf reports whether the descriptor's lineage is that of other, or replaces it. Either may be nil.
 func (descriptor *ShardDescriptor) HasHistoryOf(other *ShardDescriptor) bool {
 	order, isConflict := descriptor.CompareLineage(other)

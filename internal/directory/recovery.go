@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -18,13 +16,17 @@ import (
 // These exceed the numbers of IDs that the entries given up by one recovery can have assigned.
 const skippedNodeIDCount, skippedShardIDCount = 10_000, 1_000_000
 
+// Node IDs are too short to hold an epoch, so it selects an offset below the prime nodeIDOffsetLimit.
+// The offsets of epochs that differ by less than 9,900 are at least nodeIDOffsetStep apart.
+const nodeIDOffsetStep, nodeIDOffsetLimit = 101, 1_000_003
+
 // beginEpoch makes the first write after a recovery of the directory shard skip the IDs that may be in use.
 func (transaction *transaction) beginEpoch(epoch identity.Epoch) {
 	if transaction.getCluster().GetEpoch() < uint64(epoch) {
 		cluster := transaction.editCluster()
 		cluster.Epoch = uint64(epoch)
-		cluster.NextNodeId += skippedNodeIDCount
-		// The epoch separates the shard IDs of two recoveries that did not know each other.
+		// The epoch separates the IDs of two recoveries that did not know each other.
+		cluster.NextNodeId += skippedNodeIDCount + uint32(epoch*nodeIDOffsetStep%nodeIDOffsetLimit)
 		cluster.NextShardId = max(cluster.NextShardId+skippedShardIDCount, uint64(epoch)*skippedShardIDCount)
 	}
 }
@@ -32,12 +34,15 @@ func (transaction *transaction) beginEpoch(epoch identity.Epoch) {
 // restoreRegistration stores node if a recovery has given up its record. Erasure and repair would ignore it.
 func (service *service) restoreRegistration(node *directorypb.NodeRecord) {
 	id, cluster := identity.NodeID(node.Id), service.catalog.getCluster()
-	if cluster.GetEpoch() == 0 || id == 0 || node.Id >= cluster.NextNodeId || service.catalog.getNode(id) != nil {
+	if cluster.GetEpoch() == 0 || id == 0 || service.catalog.getNode(id) != nil {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
 		if transaction.getNode(id) == nil {
 			transaction.put(&directorypb.Record{Node: node})
+		}
+		if node.Id >= transaction.getCluster().NextNodeId { // A recovery that this history does not know has assigned it.
+			transaction.editCluster().NextNodeId = node.Id + skippedNodeIDCount
 		}
 	}, func(*directorypb.ServiceResponse) {})
 }
@@ -129,11 +134,7 @@ func (catalog *catalog) observeEpoch(descriptor *pb.ShardDescriptor) {
 	if id := descriptor.GetShardID(); descriptor.GetEpoch() != 0 && id != identity.DirectoryShardID {
 		catalog.recoveredShards.Update(&pb.Route{Shard: descriptor})
 		catalog.hasNewRecovery = catalog.hasNewRecovery || descriptor.GetEpoch() != catalog.getShard(id).GetEpoch()
-		for _, recovery := range descriptor.Lineage {
-			if len(recovery.ReplacedEpochs) > 0 && !slices.ContainsFunc(catalog.replacements, func(known *pb.ShardRecovery) bool { return proto.Equal(known, recovery) }) {
-				catalog.replacements = append(catalog.replacements, recovery)
-			}
-		}
+		catalog.replacements = pb.AppendReplacements(catalog.replacements, descriptor.Lineage)
 	}
 }
 

@@ -35,22 +35,27 @@ func (cluster *testCluster) giveUpChanges(change func()) {
 		founder.disk, founder.config.FS, founder.config.Witness = backups[index], backups[index], &raftlog.MemoryWitness{}
 		require.NoError(cluster.t, cluster.startNode(founder))
 	}
+	cluster.recoverOn(founders[:4])
+	require.NoError(cluster.t, cluster.startNode(founders[4]))
+}
+
+// recoverOn permits a recovery of every shard that waits on nodes, which have just started.
+func (cluster *testCluster) recoverOn(nodes []*testNode) {
 	cluster.world.RunFor(time.Second)
-	for _, shard := range founders[0].Store.ListReplicas() {
+	for _, shard := range nodes[0].Store.ListReplicas() {
 		id, reports := shard.Descriptor.GetShardID(), map[identity.NodeID]*pb.ReplicaStatus{}
-		for _, founder := range founders[:4] {
-			for _, info := range founder.Store.ListReplicas() {
+		for _, target := range nodes {
+			for _, info := range target.Store.ListReplicas() {
 				if info.Descriptor.GetShardID() == id {
-					reports[founder.id] = info.MakeReport()
+					reports[target.id] = info.MakeReport()
 				}
 			}
 		}
-		for _, founder := range founders[:4] {
-			founder.Loop.Post(func() { founder.Store.PermitRecovery(rejoin.MakePermit(id, reports)) })
+		for _, target := range nodes {
+			target.Loop.Post(func() { target.Store.PermitRecovery(rejoin.MakePermit(id, reports)) })
 		}
 	}
 	cluster.getDirectoryLeader()
-	require.NoError(cluster.t, cluster.startNode(founders[4]))
 }
 
 func (cluster *testCluster) storeSetting(name, value string) {

@@ -67,8 +67,8 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 	})
 }
 
-// observeWatermarks answers report, after it has durably recorded the node's regression, if any.
-func (service *service) observeWatermarks(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
+// observeWatermarks calls done with nil after it has durably recorded the node's regression, if any, or with a redirect.
+func (service *service) observeWatermarks(report *directorypb.Report, done func(redirect *directorypb.ServiceResponse)) {
 	id, marks := identity.NodeID(report.Summary.NodeId), report.Watermarks.ToMap()
 	node := service.catalog.getNode(id)
 	assumed := watermark.ComputeMax(service.catalog.getCluster().GetWatermarkMap(), service.epochWatermarks)
@@ -81,7 +81,7 @@ func (service *service) observeWatermarks(report *directorypb.Report, respond fu
 		service.fenceEpoch(id)
 	}
 	if !isRegressed || node.RegressedWatermarks != nil && service.erasureWriteCount == 0 && !marks.IsBelow(node.RegressedWatermarks.ToMap()) {
-		service.queueFeed(report, respond)
+		done(nil)
 		return
 	}
 	service.options.Logger.Warn("a node has files that are older than the reported erasure", "node", id, "erased_through", marks.GetLowest())
@@ -92,13 +92,7 @@ func (service *service) observeWatermarks(report *directorypb.Report, respond fu
 		}
 		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, marks))
 		edited.RegressionNextNodeId = transaction.getCluster().NextNodeId
-	}, func(redirect *directorypb.ServiceResponse) {
-		if redirect != nil {
-			respond(redirect)
-		} else {
-			service.queueFeed(report, respond)
-		}
-	})
+	}, done)
 }
 
 // fenceEpoch skips an epoch, so that no result depends on a report that node made before now. An
@@ -199,7 +193,8 @@ func (service *service) forgetReplacedDisks() {
 	nodes := service.catalog.listNodes()
 	for index, node := range nodes {
 		isReplacement := func(later *directorypb.NodeRecord) bool {
-			return later.Address == node.Address && later.Id >= node.RegressionNextNodeId
+			// A restored registration has no token, and its ID does not show when the node joined.
+			return later.Token != "" && later.Address == node.Address && later.Id >= node.RegressionNextNodeId
 		}
 		if node.State == pb.NodeState_NODE_STATE_DESTROYED && !node.IsErased && slices.ContainsFunc(nodes[index+1:], isReplacement) {
 			service.update(func(transaction *transaction) {

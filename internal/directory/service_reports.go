@@ -71,16 +71,19 @@ func (service *service) hasAllReports() bool {
 func (service *service) handleReport(report *directorypb.Report, respond func(*directorypb.ServiceResponse)) {
 	id := identity.NodeID(report.Summary.GetNodeId())
 	node := service.catalog.getNode(id)
-	if epoch := service.catalog.getCluster().GetEpoch(); report.RecordEpoch > epoch {
-		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has records of epoch %d, above the directory's %d", id, report.RecordEpoch, epoch)})
-		return
-	} else if report.RecordEpoch < epoch {
-		report.RecordSequence = 0
-	}
 	if node == nil {
 		service.restoreRegistration(&directorypb.NodeRecord{Id: uint32(id), Address: report.Address, Zone: report.Zone, MaxVersion: report.MaxVersion})
 		respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d is not registered", id)})
 		return
+	}
+	if epoch := service.catalog.getCluster().GetEpoch(); report.RecordEpoch > epoch {
+		// The records may be of a given-up recovery, so the node's files still count.
+		service.observeWatermarks(report, func(*directorypb.ServiceResponse) {
+			respond(&directorypb.ServiceResponse{Error: newUnavailableError("node %d has records of epoch %d, above the directory's %d", id, report.RecordEpoch, epoch)})
+		})
+		return
+	} else if report.RecordEpoch < epoch {
+		report.RecordSequence = 0
 	}
 	service.directory.stats.ServedReportCount++
 	state := service.nodes[id]
@@ -121,7 +124,13 @@ func (service *service) handleReport(report *directorypb.Report, respond func(*d
 			}
 		})
 	}
-	service.observeWatermarks(report, respond)
+	service.observeWatermarks(report, func(redirect *directorypb.ServiceResponse) {
+		if redirect != nil {
+			respond(redirect)
+		} else {
+			service.queueFeed(report, respond)
+		}
+	})
 }
 
 // computeClusterLoad divides the load of all nodes among those that can take it.

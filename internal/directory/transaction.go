@@ -58,11 +58,16 @@ func (transaction *transaction) getNode(node identity.NodeID) *directorypb.NodeR
 
 // listNodes returns the nodes in ID order.
 func (transaction *transaction) listNodes() []*directorypb.NodeRecord {
-	var nodes []*directorypb.NodeRecord
-	for id := uint32(1); id < transaction.getCluster().NextNodeId; id++ {
-		if node := transaction.getNode(identity.NodeID(id)); node != nil { // A recovery skips IDs.
-			nodes = append(nodes, node)
+	ids := slices.Clone(transaction.catalog.nodeIDs)
+	for _, record := range transaction.records {
+		if record.Node != nil {
+			ids = append(ids, identity.NodeID(record.Node.Id))
 		}
+	}
+	slices.Sort(ids)
+	var nodes []*directorypb.NodeRecord
+	for _, id := range slices.Compact(ids) {
+		nodes = append(nodes, transaction.getNode(id))
 	}
 	return nodes
 }

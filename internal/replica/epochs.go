@@ -26,7 +26,9 @@ type epochState struct {
 	conflicts map[identity.ReplicaID]identity.Epoch
 	// givenUpRecoveries are those of the lineage that a quorum of the voters has left.
 	givenUpRecoveries []*pb.ShardRecovery
-	// nextLineage is for the election that RaiseEpoch has started last.
+	// replacements are those that the replica has proven or received, whether or not a lineage has them yet.
+	replacements []*pb.ShardRecovery
+	// nextLineage is for the election that raiseEpoch has started last.
 	nextLineage []*pb.ShardRecovery
 }
 
@@ -144,7 +146,7 @@ func (replica *Replica) handleHistoryReply(reply *Message) {
 	case order <= 0:
 		replica.handleHistoryConflict(reply, &peer)
 	case isLower: // The peer's history has replaced an earlier recovery of this one.
-		replica.requestHigherEpoch(reply)
+		replica.requestHigherEpoch(identity.ReplicaID(reply.MatchIndex))
 	case slices.ContainsFunc(replica.state.Descriptor.Lineage, func(own *pb.ShardRecovery) bool { return !peer.HasRecovery(own) }):
 		replica.giveUpRecoveries(reply.From, &peer)
 	case commitTerm != reply.Term && (commitIndex >= reply.Index || commitTerm > reply.LogTerm):

@@ -14,6 +14,9 @@ import (
 // which begins a further epoch above both, with the given-up epoch in its lineage. That epoch keeps every entry. Its
 // descriptor orders the two histories for every replica, catalog and route.
 
+// noReplicaID is on no node. A Rejoin of it outdates no disk.
+var noReplicaID = identity.MakeReplicaID(1, 0)
+
 // handleHistoryConflict follows a reply whose sender has applied other, which lacks the replica's last recovery. The query
 // named that recovery, so the reply is later. A quorum of such replies shows that the replica's history cannot continue.
 func (replica *Replica) handleHistoryConflict(reply *Message, other *pb.ShardDescriptor) {
@@ -33,17 +36,36 @@ func (replica *Replica) handleHistoryConflict(reply *Message, other *pb.ShardDes
 		replica.broadcastMessage(*replica.makeHistoryQuery())
 	case !hasQuorum:
 	case replacement != nil && reply.MatchIndex != 0:
-		replica.requestHigherEpoch(reply, replacement)
+		replica.requestHigherEpoch(identity.ReplicaID(reply.MatchIndex), replacement)
 	case epoch > epochs.applied: // The other history's election may need this voter.
+		if replacement != nil { // The proof ends with the replica, so its node and its peers keep the result for a later leader.
+			epochs.replacements = pb.AppendReplacements(epochs.replacements, []*pb.ShardRecovery{replacement})
+			replica.broadcastMessage(*replica.makeEpochRequest(epochs.replacements))
+		}
 		replica.giveUpRecoveries(reply.From, other)
 	}
 }
 
-// requestHigherEpoch asks the leader that reply names for an epoch above the replica's. Each later reply repeats that.
-func (replica *Replica) requestHigherEpoch(reply *Message, replacements ...*pb.ShardRecovery) {
-	if leader := identity.ReplicaID(reply.MatchIndex); leader != 0 && leader.GetNode() != replica.host.Node {
-		payload, _ := (&pb.ShardDescriptor{Lineage: replacements}).MarshalVT() // It never fails.
-		replica.sendMessage(leader, &Message{Kind: KindEpochRequest, Generation: replica.state.Descriptor.Generation, Payload: payload})
+// requestHigherEpoch asks leader, which may be zero, for an epoch above the replica's. The caller must repeat that.
+func (replica *Replica) requestHigherEpoch(leader identity.ReplicaID, replacements ...*pb.ShardRecovery) {
+	if leader != 0 && leader.GetNode() != replica.host.Node {
+		replica.sendMessage(leader, replica.makeEpochRequest(replacements))
+	}
+}
+
+func (replica *Replica) makeEpochRequest(replacements []*pb.ShardRecovery) *Message {
+	payload, _ := (&pb.ShardDescriptor{Lineage: replacements}).MarshalVT() // It never fails.
+	return &Message{Kind: KindEpochRequest, Generation: replica.state.Descriptor.Generation, Payload: payload}
+}
+
+// GetReplacements returns the replacements that the replica has proven or received.
+func (replica *Replica) GetReplacements() []*pb.ShardRecovery { return replica.epochs.replacements }
+
+// RequestReplacements makes one attempt to have the shard's leader record those of replacements that the lineage lacks.
+func (replica *Replica) RequestReplacements(replacements []*pb.ShardRecovery) {
+	if _, isChanged := replica.state.Descriptor.MergeReplacements(replacements); isChanged {
+		replica.requestHigherEpoch(replica.leaderID, replacements...)
+		replica.raiseEpoch(replacements, 0)
 	}
 }
 
@@ -64,11 +86,12 @@ func (replica *Replica) handleEpochRequest(request *Message) {
 		replica.logger.Warn("ignoring a malformed request for an epoch", "node", request.From.GetNode(), "error", err)
 		return
 	}
-	replica.RaiseEpoch(payload.Lineage, identity.GetEpoch(request.Generation))
+	replica.epochs.replacements = pb.AppendReplacements(replica.epochs.replacements, payload.Lineage)
+	replica.raiseEpoch(payload.Lineage, identity.GetEpoch(request.Generation))
 }
 
-// RaiseEpoch makes one attempt of a leader to begin an epoch, if its own is below givenUpEpoch, or if replacements add to its lineage.
-func (replica *Replica) RaiseEpoch(replacements []*pb.ShardRecovery, givenUpEpoch identity.Epoch) {
+// raiseEpoch makes one attempt of a leader to begin an epoch, if its own is below givenUpEpoch, or if replacements add to its lineage.
+func (replica *Replica) raiseEpoch(replacements []*pb.ShardRecovery, givenUpEpoch identity.Epoch) {
 	leadership := replica.leadership
 	lineage, isChanged := replica.state.Descriptor.MergeReplacements(replacements)
 	if leadership == nil || !isChanged && givenUpEpoch <= replica.epochs.applied || replica.checkDescriptorChange() != nil ||
@@ -88,12 +111,10 @@ func (replica *Replica) RaiseEpoch(replacements []*pb.ShardRecovery, givenUpEpoc
 	replica.observeRaft()
 }
 
-// proposeRaisedEpoch logs the first entry of the term that RaiseEpoch has won. The election was an ordinary one, so the
-// Rejoin is only of the leader's own incarnation, and changes no replica's state.
+// proposeRaisedEpoch logs the first entry of the term that raiseEpoch has won. The election was an ordinary one, so the
+// Rejoin is of no replica. One of the leader would outdate its disk if it restarted before it had applied the entry.
 func (replica *Replica) proposeRaisedEpoch() {
-	command := &shardpb.Rejoin{
-		ReplicaId: uint64(replica.id), Incarnation: uint64(replica.rejoin.GetIncarnation()), Replacements: replica.epochs.nextLineage,
-	}
+	command := &shardpb.Rejoin{ReplicaId: uint64(noReplicaID), Replacements: replica.epochs.nextLineage}
 	replica.setEpochStart(command, identity.GetEpoch(replica.leadership.term))
 	replica.leadership.proposer.proposeDescriptorChange(makeRejoin(command), func(*pb.Error) {})
 }

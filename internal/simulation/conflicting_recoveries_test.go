@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/checker"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/node"
 )
 
@@ -20,9 +21,44 @@ func TestNodesOfAnEarlierRecoveryReturn(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			runScript(t, seed, configureReturnAfterRecovery(seed), func(scenario *scenario) {
-				scenario.recoverTwice(time.Duration(seed/2%2) * time.Minute)
+				scenario.recoverTwice(time.Duration(seed/2%2)*time.Minute, scenario.returnUnderLoad)
 			})
 		})
+	}
+}
+
+// The candidate of the election that raises the surviving history's epoch is killed within 10 ms, and restarts at once.
+func TestCandidateRestartsWhileItRaisesTheEpoch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			runScript(t, seed, configureReturnAfterRecovery(seed), func(scenario *scenario) {
+				scenario.recoverTwice(time.Duration(seed/2%2)*time.Minute, scenario.returnAndKillCandidate)
+			})
+		})
+	}
+}
+
+func (scenario *scenario) returnAndKillCandidate(absent []*machine) {
+	for _, stopped := range absent {
+		stopped.scheduleStart(time.Millisecond)
+	}
+	var candidate *machine
+	for deadline := scenario.getTime() + 10*time.Second; candidate == nil; scenario.runFor(100 * time.Microsecond) {
+		require.Less(scenario.t, scenario.getTime(), deadline, "no election has raised the epoch")
+		for _, member := range scenario.machines[:founderCount] {
+			if !slices.Contains(absent, member) {
+				if status := member.findReplica(firstShard).GetStatus(); identity.GetEpoch(status.Term) > status.Descriptor.GetEpoch() {
+					candidate = member
+				}
+			}
+		}
+	}
+	scenario.runFor(drawDuration(scenario.random, time.Microsecond, 10*time.Millisecond))
+	candidate.kill(time.Millisecond)
+	scenario.runFor(10 * time.Second)
+	for _, member := range scenario.machines {
+		require.NoError(scenario.t, member.node.Directory.CheckReadiness(), "node %d", member.id)
 	}
 }
 
@@ -48,7 +84,7 @@ func (scenario *scenario) rebootAndRecover(present []*machine, clockOffset time.
 	scenario.runFor(5 * time.Second)
 }
 
-func (scenario *scenario) recoverTwice(firstClockOffset time.Duration) {
+func (scenario *scenario) recoverTwice(firstClockOffset time.Duration, returnMachines func([]*machine)) {
 	random, history := scenario.random, &scenario.history
 	for keyIndex := range scenario.keyCount {
 		scenario.putKey(keyIndex, 1)
@@ -88,7 +124,7 @@ func (scenario *scenario) recoverTwice(firstClockOffset time.Duration) {
 		scenario.splitAt(1 + random.IntN(scenario.keyCount-1))
 	}
 	scenario.runFor(firstClockOffset)
-	scenario.returnUnderLoad([]*machine{founders[0], founders[1], spare})
+	returnMachines([]*machine{founders[0], founders[1], spare})
 	scenario.endFaults()
 	scenario.requireProgress(scenario.findProblem)
 	scenario.runFor(5 * time.Second)

@@ -50,6 +50,7 @@ func (store listener) OnSuffixGivenUp(joined *replica.Replica, recoveryTimestamp
 func (store listener) OnGivenUp(discarded *replica.Replica, peer identity.ReplicaID, recoveryTimestamp hlc.Timestamp) {
 	local := store.shardsByID[discarded.GetShardID()]
 	store.reportGivenUp(local, recoveryTimestamp)
+	store.ObserveReplacements(discarded.GetReplacements())
 	for _, child := range store.dataShards {
 		if child != local && local.id != identity.DirectoryShardID && slices.ContainsFunc(discarded.GetGivenUpRecoveries(), child.getDescriptor().HasRecovery) {
 			store.removeGivenUpShard(child)
@@ -95,12 +96,18 @@ func (store *Store) ListStoppedDescriptors() (descriptors []*pb.ShardDescriptor)
 	return descriptors
 }
 
-// ObserveReplacements makes the leaders on this node record the epochs that a recovery in their lineage has replaced.
+// ObserveReplacements makes the shards on this node record the epochs that a recovery in their lineage has replaced.
 // Each shard of a history must do so, because routes and catalogs compare only descriptors that overlap.
 func (store *Store) ObserveReplacements(replacements []*pb.ShardRecovery) {
+	store.maintenance.replacements = pb.AppendReplacements(store.maintenance.replacements, replacements)
+}
+
+// requestReplacements repeats every request whose election has failed, or that has found no leader.
+func (store *Store) requestReplacements() {
 	for local := range store.listReplicas() {
-		if local.replica.IsLeader() {
-			local.replica.RaiseEpoch(replacements, 0)
+		store.ObserveReplacements(local.replica.GetReplacements())
+		if replacements := store.maintenance.replacements; len(replacements) > 0 {
+			local.replica.RequestReplacements(replacements)
 		}
 	}
 }

@@ -62,6 +62,7 @@ func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
 	const childID = testShardID + 1
 	cluster := startTestCluster(t, 5)
 	cluster.recoverTwice(time.Hour, 0, func() {})
+	cluster.put("of the child", "value")
 	timestamp := cluster.put("later", "value")
 	cluster.splitShard("m", childID)
 	cluster.world.RunFor(time.Second)
@@ -97,7 +98,11 @@ func TestEarlierRecoveryWithAHigherEpochReplacesNoReplica(t *testing.T) {
 		require.Positive(t, order, "node %d", node.id)
 		require.Greater(t, node.getDescriptor(testShardID).GetEpoch(), returned.GetEpoch())
 		require.Equal(t, index < 2, node.store.GetStats().GivenUpReplicas > 0, "whether node %d has given up entries", node.id)
+		require.Equal(t, []byte("m"), node.getDescriptor(testShardID).End, "node %d", node.id)
+		require.NotNil(t, node.getDescriptor(childID), "node %d", node.id)
+		require.False(t, node.getDescriptor(testShardID).HasGivenUp(node.getDescriptor(childID)), "node %d", node.id)
 	}
+	require.Equal(t, "value", cluster.get("of the child"))
 }
 
 // The returning replicas end in different epochs, and the one with the lower epoch is replaced first.
