@@ -72,6 +72,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.findVersion(route.Shard)
 	case request.ListSeals != nil:
 		handler.readState(nil, handler.listSeals)
+	case request.SetSealPriority != nil:
+		handler.readState(nil, handler.setSealPriority)
 	case request.CheckDecidedThrough != 0:
 		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:

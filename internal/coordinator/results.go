@@ -18,15 +18,32 @@ func (coordinator *Coordinator) FindResult(write *pb.WriteRequest, done ResultHa
 	coordinator.queryResult(write, shard.ComputeFingerprint(write), done)
 }
 
+// FindSealResult is FindResult for a change of seals, and its first sequence, from that of write.Id on, that has not aborted.
+// It takes one round trip for any skippedCount. Without a result, it waits while an opposite change has priority.
+func (coordinator *Coordinator) FindSealResult(write *pb.WriteRequest, done func(skippedCount uint64, result *pb.Response, failure *pb.Error)) {
+	query := newResultQuery(write.Id, shard.ComputeFingerprint(write))
+	query.SealChange = write.SealChange
+	coordinator.sendResultQuery(write.GetHomeKey(), query, func(response *coordinatorpb.ShardResponse) {
+		done(response.SkippedIdCount, response.Response, response.Error)
+	})
+}
+
+func newResultQuery(id *pb.RequestId, fingerprint shard.Fingerprint) *coordinatorpb.ResultQuery {
+	return &coordinatorpb.ResultQuery{Id: id, OperationHash: fingerprint.OperationHash, ValueHash: fingerprint.ValueHash}
+}
+
 func (coordinator *Coordinator) queryResult(write *pb.WriteRequest, fingerprint shard.Fingerprint, done ResultHandler) {
-	query := &coordinatorpb.ResultQuery{Id: write.Id, OperationHash: fingerprint.OperationHash, ValueHash: fingerprint.ValueHash}
+	coordinator.sendResultQuery(write.GetHomeKey(), newResultQuery(write.Id, fingerprint), func(response *coordinatorpb.ShardResponse) {
+		done(response.Response, response.Error)
+	})
+}
+
+func (coordinator *Coordinator) sendResultQuery(homeKey []byte, query *coordinatorpb.ResultQuery, done func(*coordinatorpb.ShardResponse)) {
 	buildRequest := func(routing.Segment) *coordinatorpb.ShardRequest {
 		return &coordinatorpb.ShardRequest{FindResult: query}
 	}
 	job := &job{coordinator: coordinator, timeout: requestTimeout}
-	job.newKeyCall(write.GetHomeKey(), buildRequest, func(response *coordinatorpb.ShardResponse) {
-		done(response.Response, response.Error)
-	}).start()
+	job.newKeyCall(homeKey, buildRequest, done).start()
 }
 
 // CancelWrite aborts a write unless its home shard has logged it, and then reads its result, which is not nil.
@@ -48,14 +65,26 @@ func (coordinator *Coordinator) CancelWrite(write *pb.WriteRequest, done ResultH
 }
 
 func (handler *shardHandler) findResult(*shard.State) *coordinatorpb.ShardResponse {
-	query := handler.request.FindResult
-	result, isFound := handler.coordinator.options.Store.FindResult(handler.shardID, shardpb.ConvertRequestID(query.Id),
-		shard.Fingerprint{OperationHash: query.OperationHash, ValueHash: query.ValueHash})
-	switch {
-	case !isFound:
-		return &coordinatorpb.ShardResponse{}
-	case result.IsPending:
-		return &coordinatorpb.ShardResponse{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "the cross-shard write has not finished")}
+	query, response := handler.request.FindResult, &coordinatorpb.ShardResponse{}
+	fingerprint := shard.Fingerprint{OperationHash: query.OperationHash, ValueHash: query.ValueHash}
+	for id := shardpb.ConvertRequestID(query.Id); ; id.Sequence++ {
+		result, isFound := handler.coordinator.options.Store.FindResult(handler.shardID, id, fingerprint)
+		failure := result.Error
+		if result.IsPending { // A logged decision to abort is final.
+			failure = result.Pending.Error
+		}
+		switch {
+		case !isFound && query.SealChange != nil:
+			response.Error = handler.coordinator.checkSealPriorities(query.Id, query.SealChange)
+		case !isFound:
+		case query.SealChange != nil && failure.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
+			response.SkippedIdCount++
+			continue
+		case result.IsPending:
+			response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "the cross-shard write has not finished")
+		default:
+			response.Response = &pb.Response{Write: result.Write, Error: result.Error}
+		}
+		return response
 	}
-	return &coordinatorpb.ShardResponse{Response: &pb.Response{Write: result.Write, Error: result.Error}}
 }

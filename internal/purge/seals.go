@@ -20,6 +20,8 @@ const (
 	// One attempt of a change of seals ends after maxSealAbortCount aborts. The delay after each grows by sealAbortBackoff.
 	maxSealAbortCount = 8
 	sealAbortBackoff  = 20 * time.Millisecond
+	// A call gets priority over opposite changes when its fence is stale at minPrioritySequence or above.
+	minPrioritySequence = 2
 )
 
 // sealChange serves one attempt of a change of seals, which is one write that its home shard commits or aborts as a whole.
@@ -70,16 +72,40 @@ func limitImplicitFence(fence *pb.Fence, id *pb.RequestId) uint64 {
 	return fence.Token
 }
 
-// tryID continues with the ID that has sequence.
+// tryID continues with the first ID, from sequence on, that has not aborted. The fence is already fixed, so the
+// time that this takes must not grow with the number of earlier attempts.
 func (change *sealChange) tryID(sequence uint64) {
-	options := &change.service.options
-	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Owner: change.request.Owner, Fence: change.fence.Token}
+	change.service.options.Coordinator.FindSealResult(change.makeWrite(sequence), func(skippedCount uint64, result *pb.Response, failure *pb.Error) {
+		switch {
+		case failure != nil:
+			change.finish(&pb.Response{Error: failure})
+		case result != nil:
+			change.finish(result)
+		default:
+			change.hasEarlierAttempt = change.hasEarlierAttempt || sequence == 1 && skippedCount > 0
+			change.sendWrite(sequence + skippedCount)
+		}
+	})
+}
+
+func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
+	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.fence.Token, Owner: change.request.Owner}
 	if !change.hasEarlierAttempt { // A retry has the same ID, and would otherwise never pass if the caller's clock is behind.
 		operation.Fence = limitImplicitFence(change.fence, change.request.Id)
 	}
 	id := &pb.RequestId{ClientId: change.firstID.ClientId, Sequence: sequence, Timestamp: change.firstID.Timestamp}
-	write := &pb.WriteRequest{Id: id, SealChange: operation}
-	handleAnswer := func(answer *pb.Response) {
+	return &pb.WriteRequest{Id: id, SealChange: operation}
+}
+
+// sendWrite sends the write with sequence. All lower sequences must have aborted.
+func (change *sealChange) sendWrite(sequence uint64) {
+	options, write := &change.service.options, change.makeWrite(sequence)
+	options.Coordinator.Serve(&pb.Request{Write: write, Principal: change.user}, func(answer *pb.Response) {
+		if answer.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE && sequence >= minPrioritySequence {
+			options.Coordinator.SetSealPriority(write, true)
+		} else if answer.Error == nil && sequence > minPrioritySequence {
+			options.Coordinator.SetSealPriority(write, false)
+		}
 		if answer.Error.GetCode() != pb.ErrorCode_ERROR_CODE_ABORTED || change.abortCount == maxSealAbortCount {
 			change.finish(answer)
 			return
@@ -87,19 +113,6 @@ func (change *sealChange) tryID(sequence uint64) {
 		change.abortCount++
 		backoff := routing.AddJitter(time.Duration(change.abortCount)*sealAbortBackoff, options.Random.Float64())
 		options.Loop.Schedule(backoff, func() { change.tryID(sequence + 1) })
-	}
-	options.Coordinator.FindResult(write, func(result *pb.Response, failure *pb.Error) {
-		switch {
-		case failure != nil:
-			change.finish(&pb.Response{Error: failure})
-		case result == nil:
-			options.Coordinator.Serve(&pb.Request{Write: write, Principal: change.user}, handleAnswer)
-		case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
-			change.hasEarlierAttempt = change.hasEarlierAttempt || sequence == 1
-			change.tryID(sequence + 1)
-		default:
-			change.finish(result)
-		}
 	})
 }
 

@@ -65,6 +65,8 @@ type ShardRequest struct {
 	ListSeals *tidemarkpb.Span `protobuf:"bytes,41,opt,name=list_seals,json=listSeals,proto3" json:"list_seals,omitempty"`
 	// Return the first page of versions in this span, which starts at key.
 	ScanVersions *tidemarkpb.ScanVersionsRequest `protobuf:"bytes,42,opt,name=scan_versions,json=scanVersions,proto3" json:"scan_versions,omitempty"`
+	// Start, renew or end the priority of a change of seals.
+	SetSealPriority *SealPriority `protobuf:"bytes,43,opt,name=set_seal_priority,json=setSealPriority,proto3" json:"set_seal_priority,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
@@ -252,6 +254,13 @@ func (x *ShardRequest) GetScanVersions() *tidemarkpb.ScanVersionsRequest {
 	return nil
 }
 
+func (x *ShardRequest) GetSetSealPriority() *SealPriority {
+	if x != nil {
+		return x.SetSealPriority
+	}
+	return nil
+}
+
 func (x *ShardRequest) GetHasVersionOf() *CommittedWrite {
 	if x != nil {
 		return x.HasVersionOf
@@ -332,6 +341,9 @@ type ResultQuery struct {
 	Id            *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	OperationHash uint32                 `protobuf:"fixed32,2,opt,name=operation_hash,json=operationHash,proto3" json:"operation_hash,omitempty"`
 	ValueHash     uint32                 `protobuf:"fixed32,3,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	// If set, the answer is that of the first sequence, from id's on, whose result is not ABORTED.
+	// If that has none, the query fails while an opposite change has priority.
+	SealChange    *tidemarkpb.SealChange `protobuf:"bytes,4,opt,name=seal_change,json=sealChange,proto3" json:"seal_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +399,75 @@ func (x *ResultQuery) GetValueHash() uint32 {
 	return 0
 }
 
+func (x *ResultQuery) GetSealChange() *tidemarkpb.SealChange {
+	if x != nil {
+		return x.SealChange
+	}
+	return nil
+}
+
+// SealPriority makes a leader delay the changes that are opposite to change, overlap it and have a later id.timestamp.
+type SealPriority struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Change *tidemarkpb.SealChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
+	// If not set, the priority of id.client_id ends.
+	IsActive      bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SealPriority) Reset() {
+	*x = SealPriority{}
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealPriority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealPriority) ProtoMessage() {}
+
+func (x *SealPriority) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealPriority.ProtoReflect.Descriptor instead.
+func (*SealPriority) Descriptor() ([]byte, []int) {
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SealPriority) GetId() *tidemarkpb.RequestId {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SealPriority) GetChange() *tidemarkpb.SealChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *SealPriority) GetIsActive() bool {
+	if x != nil {
+		return x.IsActive
+	}
+	return false
+}
+
 // Relay asks a follower to pass a request that needs the leader on to it.
 type Relay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -399,7 +480,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +492,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[3]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +505,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Relay) GetLeaderNodeId() uint32 {
@@ -452,11 +533,13 @@ type ShardResponse struct {
 	// The operation covered [key, covered_end). Empty means no bound.
 	CoveredEnd []byte `protobuf:"bytes,5,opt,name=covered_end,json=coveredEnd,proto3" json:"covered_end,omitempty"`
 	// For get_decision: the home shard's leader will resolve the part. Otherwise it is discarded.
-	IsInProgress bool                             `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
-	VoterReport  *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
-	Seals        []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
-	Versions     *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
-	HasVersion   bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	IsInProgress bool `protobuf:"varint,6,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	// For find_result with seal_change: the number of sequences that were skipped.
+	SkippedIdCount uint64                           `protobuf:"varint,7,opt,name=skipped_id_count,json=skippedIdCount,proto3" json:"skipped_id_count,omitempty"`
+	VoterReport    *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	Seals          []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
+	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
+	HasVersion     bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	// For a command: the ID of the shard's last recovery, or zero.
 	RecoveryId    uint64 `protobuf:"fixed64,70,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -465,7 +548,7 @@ type ShardResponse struct {
 
 func (x *ShardResponse) Reset() {
 	*x = ShardResponse{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +560,7 @@ func (x *ShardResponse) String() string {
 func (*ShardResponse) ProtoMessage() {}
 
 func (x *ShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[4]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +573,7 @@ func (x *ShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardResponse.ProtoReflect.Descriptor instead.
 func (*ShardResponse) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{4}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardResponse) GetError() *tidemarkpb.Error {
@@ -533,6 +616,13 @@ func (x *ShardResponse) GetIsInProgress() bool {
 		return x.IsInProgress
 	}
 	return false
+}
+
+func (x *ShardResponse) GetSkippedIdCount() uint64 {
+	if x != nil {
+		return x.SkippedIdCount
+	}
+	return 0
 }
 
 func (x *ShardResponse) GetVoterReport() *storepb.VoterReport {
@@ -580,7 +670,7 @@ type CommittedWrite struct {
 
 func (x *CommittedWrite) Reset() {
 	*x = CommittedWrite{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +682,7 @@ func (x *CommittedWrite) String() string {
 func (*CommittedWrite) ProtoMessage() {}
 
 func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[5]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +695,7 @@ func (x *CommittedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommittedWrite.ProtoReflect.Descriptor instead.
 func (*CommittedWrite) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{5}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CommittedWrite) GetId() *tidemarkpb.RequestId {
@@ -634,7 +724,7 @@ type VoterRequests struct {
 
 func (x *VoterRequests) Reset() {
 	*x = VoterRequests{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +736,7 @@ func (x *VoterRequests) String() string {
 func (*VoterRequests) ProtoMessage() {}
 
 func (x *VoterRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[6]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +749,7 @@ func (x *VoterRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterRequests.ProtoReflect.Descriptor instead.
 func (*VoterRequests) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{6}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *VoterRequests) GetRequests() []*ShardRequest {
@@ -686,7 +776,7 @@ type VoterResponses struct {
 
 func (x *VoterResponses) Reset() {
 	*x = VoterResponses{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +788,7 @@ func (x *VoterResponses) String() string {
 func (*VoterResponses) ProtoMessage() {}
 
 func (x *VoterResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[7]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +801,7 @@ func (x *VoterResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterResponses.ProtoReflect.Descriptor instead.
 func (*VoterResponses) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{7}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VoterResponses) GetResponses() []*ShardResponse {
@@ -733,7 +823,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +835,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[8]
+	mi := &file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +848,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{8}
+	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetKey() []byte {
@@ -786,7 +876,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xcc\b\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x9f\t\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -813,21 +903,28 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x13check_prepared_puts\x18( \x01(\v2).tidemark.coordinator.v1.PreparedPutQueryR\x11checkPreparedPuts\x120\n" +
 	"\n" +
 	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12E\n" +
-	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12M\n" +
+	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12Q\n" +
+	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12M\n" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
 	"\x10PreparedPutQuery\x12'\n" +
 	"\x05spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x06R\athrough\"{\n" +
+	"\athrough\x18\x02 \x01(\x06R\athrough\"\xb5\x01\n" +
 	"\vResultQuery\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12%\n" +
 	"\x0eoperation_hash\x18\x02 \x01(\aR\roperationHash\x12\x1d\n" +
 	"\n" +
-	"value_hash\x18\x03 \x01(\aR\tvalueHash\"^\n" +
+	"value_hash\x18\x03 \x01(\aR\tvalueHash\x128\n" +
+	"\vseal_change\x18\x04 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
+	"sealChange\"\x84\x01\n" +
+	"\fSealPriority\x12&\n" +
+	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12/\n" +
+	"\x06change\x18\x02 \x01(\v2\x17.tidemark.v1.SealChangeR\x06change\x12\x1b\n" +
+	"\tis_active\x18\x03 \x01(\bR\bisActive\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xea\x03\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x94\x04\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -835,7 +932,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vcovered_end\x18\x05 \x01(\fR\n" +
 	"coveredEnd\x12$\n" +
-	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12A\n" +
+	"\x0eis_in_progress\x18\x06 \x01(\bR\fisInProgress\x12(\n" +
+	"\x10skipped_id_count\x18\a \x01(\x04R\x0eskippedIdCount\x12A\n" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
 	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
 	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x12\x1f\n" +
@@ -868,55 +966,61 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP() []b
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescData
 }
 
-var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_coordinator_coordinatorpb_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*ShardRequest)(nil),                    // 0: tidemark.coordinator.v1.ShardRequest
 	(*PreparedPutQuery)(nil),                // 1: tidemark.coordinator.v1.PreparedPutQuery
 	(*ResultQuery)(nil),                     // 2: tidemark.coordinator.v1.ResultQuery
-	(*Relay)(nil),                           // 3: tidemark.coordinator.v1.Relay
-	(*ShardResponse)(nil),                   // 4: tidemark.coordinator.v1.ShardResponse
-	(*CommittedWrite)(nil),                  // 5: tidemark.coordinator.v1.CommittedWrite
-	(*VoterRequests)(nil),                   // 6: tidemark.coordinator.v1.VoterRequests
-	(*VoterResponses)(nil),                  // 7: tidemark.coordinator.v1.VoterResponses
-	(*Probe)(nil),                           // 8: tidemark.coordinator.v1.Probe
-	(*tidemarkpb.Request)(nil),              // 9: tidemark.v1.Request
-	(*shardpb.Command)(nil),                 // 10: tidemark.shard.v1.Command
-	(*tidemarkpb.RequestId)(nil),            // 11: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),                 // 12: tidemark.v1.Span
-	(*tidemarkpb.ScanVersionsRequest)(nil),  // 13: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.Error)(nil),                // 14: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 15: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 16: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 17: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 18: tidemark.v1.ScanVersionsResponse
+	(*SealPriority)(nil),                    // 3: tidemark.coordinator.v1.SealPriority
+	(*Relay)(nil),                           // 4: tidemark.coordinator.v1.Relay
+	(*ShardResponse)(nil),                   // 5: tidemark.coordinator.v1.ShardResponse
+	(*CommittedWrite)(nil),                  // 6: tidemark.coordinator.v1.CommittedWrite
+	(*VoterRequests)(nil),                   // 7: tidemark.coordinator.v1.VoterRequests
+	(*VoterResponses)(nil),                  // 8: tidemark.coordinator.v1.VoterResponses
+	(*Probe)(nil),                           // 9: tidemark.coordinator.v1.Probe
+	(*tidemarkpb.Request)(nil),              // 10: tidemark.v1.Request
+	(*shardpb.Command)(nil),                 // 11: tidemark.shard.v1.Command
+	(*tidemarkpb.RequestId)(nil),            // 12: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),                 // 13: tidemark.v1.Span
+	(*tidemarkpb.ScanVersionsRequest)(nil),  // 14: tidemark.v1.ScanVersionsRequest
+	(*tidemarkpb.SealChange)(nil),           // 15: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 16: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 17: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 18: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 19: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 20: tidemark.v1.ScanVersionsResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
-	9,  // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
-	10, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
-	11, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
+	10, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
+	11, // 1: tidemark.coordinator.v1.ShardRequest.command:type_name -> tidemark.shard.v1.Command
+	12, // 2: tidemark.coordinator.v1.ShardRequest.get_decision:type_name -> tidemark.v1.RequestId
 	2,  // 3: tidemark.coordinator.v1.ShardRequest.find_result:type_name -> tidemark.coordinator.v1.ResultQuery
 	1,  // 4: tidemark.coordinator.v1.ShardRequest.check_prepared_puts:type_name -> tidemark.coordinator.v1.PreparedPutQuery
-	12, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
-	13, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
-	5,  // 7: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	3,  // 8: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	12, // 9: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	11, // 10: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	14, // 11: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	15, // 12: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	16, // 13: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	17, // 14: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	12, // 15: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	18, // 16: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	11, // 17: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 18: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	4,  // 19: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	15, // 20: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
+	14, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
+	3,  // 7: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	6,  // 8: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	4,  // 9: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	13, // 10: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	12, // 11: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	15, // 12: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	12, // 13: tidemark.coordinator.v1.SealPriority.id:type_name -> tidemark.v1.RequestId
+	15, // 14: tidemark.coordinator.v1.SealPriority.change:type_name -> tidemark.v1.SealChange
+	16, // 15: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	17, // 16: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	18, // 17: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	19, // 18: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	13, // 19: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	20, // 20: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	12, // 21: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 22: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	5,  // 23: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	17, // 24: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
@@ -930,7 +1034,7 @@ func file_internal_coordinator_coordinatorpb_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc), len(file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,112 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+)
+
+// Each lookup lengthens the interval in which an opposite change makes the fence stale.
+func TestRetryOfASealChangeSkipsItsAbortedIDsInOneLookup(t *testing.T) {
+	for _, isRemoval := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				t, request, lookupCount := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9)), 0
+				scenario.requireSealChange(request.Span, !isRemoval)
+				for attempt := range 6 {
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					keyIndex := []int{1, 8}[attempt%2] // The home shard and a participant refuse in turn.
+					scenario.requireSealChange(makeKeySpan(keyIndex, keyIndex+1), !isRemoval)
+					require.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, scenario.serveSealChange(gateway, request, isRemoval).GetCode())
+				}
+				request.Fence = scenario.issueFence(gateway, request.Span)
+				scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+					if request.FindResult != nil {
+						lookupCount++
+					}
+					return false
+				})
+				require.Nil(t, scenario.serveSealChange(gateway, request, isRemoval))
+				require.Equal(t, 1, lookupCount)
+				require.Equal(t, []bool{!isRemoval, !isRemoval}, scenario.listSealed(gateway, 1, 8))
+
+				// The lookup stops at the commit, so a delayed attempt reverses nothing, even with a new fence.
+				scenario.requireSealChange(request.Span, !isRemoval)
+				request.Fence = scenario.issueFence(gateway, request.Span)
+				require.Nil(t, scenario.serveSealChange(gateway, request, isRemoval))
+				require.Equal(t, []bool{isRemoval, isRemoval}, scenario.listSealed(gateway, 1, 8))
+			})
+		})
+	}
+}
+
+// The jobs repeat the opposite change of single keys without a pause, so that one overlaps almost every attempt.
+func TestContendedChangeOfSealsCompletes(t *testing.T) {
+	for _, isRemoval := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				t, request, isStopped, completedCount := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9)), false, 0
+				var repeatChange func(*pb.Span)
+				repeatChange = func(span *pb.Span) {
+					scenario.changeSeal(span, !isRemoval, time.Second, func(failure *pb.Error) {
+						if failure == nil {
+							completedCount++
+						}
+						if !isStopped {
+							repeatChange(span)
+						}
+					})
+				}
+				for job := range 16 {
+					repeatChange(makeKeySpan(1+job%8, 2+job%8))
+				}
+				require.True(t, scenario.runUntil(func() bool { return completedCount > 32 }, time.Minute))
+				for attemptCount := 1; ; attemptCount++ {
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					failure := scenario.serveSealChange(gateway, request, isRemoval)
+					if failure == nil {
+						break
+					}
+					require.Less(t, attemptCount, 8, "%v", failure)
+				}
+				isStopped, completedCount = true, 0
+				require.True(t, scenario.runUntil(func() bool { return completedCount == 16 }, time.Minute))
+				scenario.requireSealChange(request.Span, true) // The history lacks the contended call.
+			})
+		})
+	}
+}
+
+func TestPriorityOfASealChangeEndsWithItsCommitOrExpires(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		t.Run(fmt.Sprint("isAbandoned=", isAbandoned), func(t *testing.T) {
+			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+				t, request := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9))
+				request.Fence = scenario.issueFence(gateway, request.Span)
+				scenario.requireSealChange(request.Span, true)
+				for range 2 {
+					require.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, scenario.serveSealChange(gateway, request, false).GetCode())
+				}
+				if !isAbandoned {
+					request.Fence = scenario.issueFence(gateway, request.Span)
+					require.Nil(t, scenario.serveSealChange(gateway, request, false))
+				}
+				scenario.runFor(100 * time.Millisecond)
+				isDelayed := func(span *pb.Span, isRemoval bool) bool {
+					startTime := scenario.getTime()
+					scenario.requireSealChange(span, isRemoval)
+					return scenario.getTime()-startTime > time.Second
+				}
+				require.False(t, isDelayed(makeKeySpan(9, 10), true), "another span")
+				require.False(t, isDelayed(makeKeySpan(8, 9), false), "the same kind of change")
+				require.Equal(t, isAbandoned, isDelayed(makeKeySpan(8, 9), true))
+				scenario.requireSealChange(request.Span, true)
+			})
+		})
+	}
+}
