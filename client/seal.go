@@ -16,40 +16,19 @@ func (batch *Batch) SealSpans() { batch.getPurge().Seal = true }
 // CreateSeal makes every batch that puts a key of span fail with ErrSealed, until RemoveSeal. Deletes still apply.
 // It returns a timestamp at or above every put in span. Even if it fails, it seals the whole span or none of it.
 func (client *Client) CreateSeal(ctx context.Context, span Span) (Timestamp, error) {
-	response, err := callPurges(ctx, client, pb.PurgesClient.CreateSeal, newSealRequest(span, ""))
+	response, err := callPurges(ctx, client, pb.PurgesClient.CreateSeal, newSealRequest(span))
 	return Timestamp(response.GetTimestamp()), err
 }
 
 // RemoveSeal unseals every key of span, whichever calls sealed it. Even if it fails, it unseals the whole span or none of it.
-// To end a temporary seal and keep the others, use CreateOwnedSeal and RemoveOwnedSeal.
 func (client *Client) RemoveSeal(ctx context.Context, span Span) error {
-	_, err := callPurges(ctx, client, pb.PurgesClient.RemoveSeal, newSealRequest(span, ""))
+	_, err := callPurges(ctx, client, pb.PurgesClient.RemoveSeal, newSealRequest(span))
 	return err
 }
 
-// CreateOwnedSeal is CreateSeal for a seal that RemoveOwnedSeal can end alone. owner is a name of 1 to 256 bytes.
-func (client *Client) CreateOwnedSeal(ctx context.Context, span Span, owner string) (Timestamp, error) {
-	return client.changeOwnedSeal(ctx, pb.PurgesClient.CreateSeal, span, owner)
-}
-
-// RemoveOwnedSeal ends the seals of owner in span. A key stays sealed if another owner, CreateSeal or a purge has sealed it.
-func (client *Client) RemoveOwnedSeal(ctx context.Context, span Span, owner string) error {
-	_, err := client.changeOwnedSeal(ctx, pb.PurgesClient.RemoveSeal, span, owner)
-	return err
-}
-
-func (client *Client) changeOwnedSeal(ctx context.Context, method purgesMethod[*pb.SealRequest, pb.SealResponse], span Span, owner string,
-) (Timestamp, error) {
-	if owner == "" {
-		return 0, newError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "owner is empty, expected 1 to %d bytes", pb.MaxSealOwnerBytes)
-	}
-	response, err := callPurges(ctx, client, method, newSealRequest(span, owner))
-	return Timestamp(response.GetTimestamp()), err
-}
-
-func newSealRequest(span Span, owner string) *pb.SealRequest {
+func newSealRequest(span Span) *pb.SealRequest {
 	id := &pb.RequestId{ClientId: rand.Uint64() | 1, Sequence: 1, Timestamp: uint64(NewTimestamp(time.Now()))}
-	return &pb.SealRequest{Span: span.toProto(), Id: id, Owner: owner}
+	return &pb.SealRequest{Span: span.toProto(), Id: id}
 }
 
 // ListSeals returns the sealed keys of span, as sorted spans that neither overlap nor touch.

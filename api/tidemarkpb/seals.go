@@ -2,15 +2,9 @@ package tidemarkpb
 
 import "cmp"
 
-// MaxSealOwnerBytes limits SealRequest.Owner.
-const MaxSealOwnerBytes = 256
-
 // Validate returns an INVALID_ARGUMENT error if the request breaks a limit, or nil.
 func (request *SealRequest) Validate() *Error {
-	if len(request.Owner) > MaxSealOwnerBytes {
-		return newInvalidError("owner has %d bytes, above the limit of %d", len(request.Owner), MaxSealOwnerBytes)
-	}
-	return cmp.Or(request.Span.Validate("span"), ValidateText("owner", request.Owner), (&WriteRequest{Id: request.Id}).validateID())
+	return cmp.Or(request.Span.Validate("span"), (&WriteRequest{Id: request.Id}).validateID())
 }
 
 // validateSeal checks a write that has purge.seal.

@@ -10,8 +10,6 @@ type SealChange struct {
 	StartTime, EndTime time.Duration
 	Span               Span
 	IsRemoval          bool
-	// Owner is empty for a seal without one, and for a removal of all seals.
-	Owner string
 	// Unless IsAcknowledged is set, the call may take effect at any later time. HasFence is set if it has ended and all
 	// of its attempts had a fence, so that it reverses no later call.
 	IsAcknowledged, HasFence bool
@@ -68,7 +66,7 @@ func (checker *Checker) checkSeals(history History) {
 func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.Duration) bool {
 	sealsKey := !seal.IsRemoval && seal.IsAcknowledged && seal.Span.containsKey(key)
 	return sealsKey && !slices.ContainsFunc(changes, func(other SealChange) bool {
-		return other.removesSeal(seal, key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
+		return other.unsealsKey(key) && other.StartTime <= endTime && !other.endsBefore(seal.StartTime)
 	})
 }
 
@@ -76,7 +74,7 @@ func (changes sealHistory) isInForce(seal SealChange, key string, endTime time.D
 func (changes sealHistory) mayBeSealed(key string, startTime, endTime time.Duration) bool {
 	return slices.ContainsFunc(changes, func(seal SealChange) bool {
 		endsSeal := func(other SealChange) bool {
-			return other.removesSeal(seal, key) && other.IsAcknowledged && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
+			return other.unsealsKey(key) && other.IsAcknowledged && seal.endsBefore(other.StartTime) && other.endsBefore(startTime)
 		}
 		return !seal.IsRemoval && seal.Span.containsKey(key) && seal.StartTime <= endTime && !slices.ContainsFunc(changes, endsSeal)
 	})
@@ -86,6 +84,6 @@ func (change SealChange) endsBefore(startTime time.Duration) bool {
 	return (change.IsAcknowledged || change.HasFence) && change.EndTime < startTime
 }
 
-func (change SealChange) removesSeal(seal SealChange, key string) bool {
-	return change.IsRemoval && change.Span.containsKey(key) && (change.Owner == "" || change.Owner == seal.Owner)
+func (change SealChange) unsealsKey(key string) bool {
+	return change.IsRemoval && change.Span.containsKey(key)
 }

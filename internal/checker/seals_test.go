@@ -15,8 +15,8 @@ func TestSealsConstrainPutsAndRefusals(t *testing.T) {
 	makeRemoval := func(startTime time.Duration, isAcknowledged bool) SealChange {
 		return SealChange{StartTime: startTime, EndTime: startTime + 1, IsRemoval: true, IsAcknowledged: isAcknowledged}
 	}
-	fencedRemoval, ownedRemoval := makeRemoval(1, false), makeRemoval(21, true)
-	fencedRemoval.HasFence, ownedRemoval.Owner = true, "job"
+	fencedRemoval := makeRemoval(1, false)
+	fencedRemoval.HasFence = true
 	abandonedSeal := SealChange{StartTime: 10, EndTime: 20}
 	fencedSeal := SealChange{StartTime: 10, EndTime: 20, HasFence: true}
 	seal := SealChange{StartTime: 10, EndTime: 20, IsAcknowledged: true, Timestamp: 100}
@@ -39,7 +39,6 @@ func TestSealsConstrainPutsAndRefusals(t *testing.T) {
 		"removal before the purge":   {writes: []Write{purge, makePut(5, 105)}, changes: []SealChange{makeRemoval(1, true)}},
 		"unanswered removal":         {writes: []Write{purge, makePut(5, 105)}, changes: []SealChange{makeRemoval(1, false)}, isValid: true},
 		"unanswered fenced removal":  {writes: []Write{purge, makePut(5, 105)}, changes: []SealChange{fencedRemoval}},
-		"removal by another owner":   {writes: []Write{purge, makePut(30, 120)}, changes: []SealChange{ownedRemoval}},
 		"late unfenced seal":         {writes: []Write{refused}, changes: []SealChange{abandonedSeal, makeRemoval(21, true)}, isValid: true},
 		"late fenced seal":           {writes: []Write{refused}, changes: []SealChange{fencedSeal, makeRemoval(21, true)}},
 		"removal after the put":      {writes: []Write{purge, makePut(5, 105)}, changes: []SealChange{makeRemoval(41, true)}},

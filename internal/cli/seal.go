@@ -24,20 +24,16 @@ func newSealCommand(app *app) *cobra.Command {
 	command.AddCommand(
 		newSealSubcommand(app, "create SPAN", "Seal a span, and wait for the puts that are in progress there", true, app.createSeal),
 		newSealSubcommand(app, "list [SPAN]", "List the sealed keys", false, app.listSeals),
-		newSealSubcommand(app, "remove SPAN", "Unseal every key of a span, or end only one owner's seals", true, app.removeSeal))
+		newSealSubcommand(app, "remove SPAN", "Unseal every key of a span", true, app.removeSeal))
 	return command
 }
 
-func newSealSubcommand(app *app, usage, summary string, isChange bool,
-	run func(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) error,
+func newSealSubcommand(app *app, usage, summary string, isChange bool, run func(context.Context, *client.Client, keyspan.Span) error,
 ) *cobra.Command {
-	spans, owner := spanFlags{requiresSeparator: isChange}, ""
+	spans := spanFlags{requiresSeparator: isChange}
 	command := &cobra.Command{
 		Use: usage, Short: summary, Long: summary + ".\n\n" + spanHelp, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if command.Flags().Changed("owner") && owner == "" {
-				return newInputError("--owner is empty, expected 1 to %d bytes", pb.MaxSealOwnerBytes)
-			}
 			var span keyspan.Span
 			if isChange || !spans.isEmpty() {
 				if span, err = spans.getSpan(app); err != nil {
@@ -48,13 +44,10 @@ func newSealSubcommand(app *app, usage, summary string, isChange bool,
 			if err != nil {
 				return err
 			}
-			return run(command.Context(), cluster, span, owner)
+			return run(command.Context(), cluster, span)
 		},
 	}
 	spans.addTo(command)
-	if isChange {
-		command.Flags().StringVar(&owner, "owner", "", "the `name` of a seal that is created and removed without changing the others")
-	}
 	return command
 }
 
@@ -65,13 +58,8 @@ type sealRecord struct {
 	Timestamp client.Timestamp `json:"timestamp,string,omitzero"`
 }
 
-func (app *app) createSeal(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) (err error) {
-	var timestamp client.Timestamp
-	if owner == "" {
-		timestamp, err = cluster.CreateSeal(ctx, toClientSpan(span))
-	} else {
-		timestamp, err = cluster.CreateOwnedSeal(ctx, toClientSpan(span), owner)
-	}
+func (app *app) createSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
+	timestamp, err := cluster.CreateSeal(ctx, toClientSpan(span))
 	if err != nil {
 		return err
 	}
@@ -81,22 +69,16 @@ func (app *app) createSeal(ctx context.Context, cluster *client.Client, span key
 	})
 }
 
-func (app *app) removeSeal(ctx context.Context, cluster *client.Client, span keyspan.Span, owner string) (err error) {
-	label := "Unsealed:"
-	if owner == "" {
-		err = cluster.RemoveSeal(ctx, toClientSpan(span))
-	} else {
-		label, err = "Removed the owner's seals in:", cluster.RemoveOwnedSeal(ctx, toClientSpan(span), owner)
-	}
-	if err != nil {
+func (app *app) removeSeal(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
+	if err := cluster.RemoveSeal(ctx, toClientSpan(span)); err != nil {
 		return err
 	}
 	return app.printResult(sealRecord{Span: app.makeSpanRecord(pb.NewSpan(span)), State: "removed"}, func(writer io.Writer) {
-		printRow(writer, label, app.formatSpan(span))
+		printRow(writer, "Unsealed:", app.formatSpan(span))
 	})
 }
 
-func (app *app) listSeals(ctx context.Context, cluster *client.Client, span keyspan.Span, _ string) error {
+func (app *app) listSeals(ctx context.Context, cluster *client.Client, span keyspan.Span) error {
 	seals, err := cluster.ListSeals(ctx, toClientSpan(span))
 	if err != nil {
 		return err

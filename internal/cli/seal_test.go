@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,20 +35,6 @@ func TestSealRefusesPutsUntilItIsRemoved(t *testing.T) {
 	runner.requireExit(exitSuccess, "put", "a/b/1", "seals do not nest")
 	runner.requireExit(exitSealed, "put", "a/c/1", "new")
 	require.Len(t, listSealRecords(runner), 2)
-}
-
-func TestRemovalWithAnOwnerKeepsTheOtherSeals(t *testing.T) {
-	t.Parallel()
-	runner := newCommandRunner(t, localtest.StartCluster(t, local.Options{}))
-	runner.requireExit(exitSuccess, "seal", "create", "--prefix", "a/", "--owner", "retention")
-	runner.requireExit(exitSealed, "put", "a/c/1", "new")
-	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/b/", "--seal", "--yes")
-	require.Len(t, listSealRecords(runner), 1)
-	runner.requireExit(exitInvalidInput, "seal", "remove", "--prefix", "a/", "--owner", "")
-	runner.requireExit(exitInvalidInput, "seal", "remove", "--prefix", "a/", "--owner", strings.Repeat("x", 257))
-	runner.requireExit(exitSuccess, "seal", "remove", "--prefix", "a/", "--owner", "retention")
-	runner.requireExit(exitSuccess, "put", "a/c/1", "new")
-	runner.requireExit(exitSealed, "put", "a/b/1", "late")
 }
 
 func TestSealedPurgeChecksItsArgumentsAndLimitsBeforeItSeals(t *testing.T) {

@@ -116,11 +116,5 @@ func (handler *shardHandler) listSeals(state *shard.State) *coordinatorpb.ShardR
 		span := pb.NewSpan(seal.Span)
 		response.Seals, byteCount = append(response.Seals, span), byteCount+span.SizeVT()
 	}
-	// The page's receiver sorts and joins the seals.
-	for seal := range state.OwnedSealKeys.ListSeals(handler.request.ListSeals.GetKeySpan()) {
-		if part := seal.Intersect(keyspan.Span{End: response.CoveredEnd}); !part.IsEmpty() {
-			response.Seals = append(response.Seals, pb.NewSpan(part))
-		}
-	}
 	return response
 }

@@ -89,7 +89,7 @@ func (change *sealChange) tryID(sequence uint64) {
 }
 
 func (change *sealChange) makeWrite(sequence uint64) *pb.WriteRequest {
-	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.fence.Token, Owner: change.request.Owner}
+	operation := &pb.SealChange{Span: change.request.Span, IsRemoval: change.isRemoval, Fence: change.fence.Token}
 	if !change.hasEarlierAttempt { // A retry has the same ID, and would otherwise never pass if the caller's clock is behind.
 		operation.Fence = limitImplicitFence(change.fence, change.request.Id)
 	}
@@ -187,7 +187,7 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 			done(nil, newInvalidError("id.timestamp is %d, over %s ahead of the node's clock", id.Timestamp, shard.RequestLifetime))
 			return
 		}
-		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval, Owner: request.Owner}
+		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval}
 		hash := sha256.Sum256(mustMarshal(&pb.WriteRequest{Id: id, SealChange: operation}))
 		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1
 	}

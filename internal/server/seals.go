@@ -29,7 +29,7 @@ func (service *purgeService) changeSeal(ctx context.Context, request *pb.SealReq
 		}
 		server.node.Purges.ChangeSeal(user, request, isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 			release()
-			server.logger.Info("seal changed", "is_removal", isRemoval, "owner", request.Owner, "is_complete", failure == nil, "by", user)
+			server.logger.Info("seal changed", "is_removal", isRemoval, "is_complete", failure == nil, "by", user)
 			done(response, failure)
 		})
 	})

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -52,7 +51,7 @@ func (machine *Machine) applyPrepare(prepare *shardpb.Prepare, timestamp hlc.Tim
 		case state.putsSealedKey(part):
 			result.setAnswer(id, storedResult{code: pb.ErrorCode_ERROR_CODE_SEALED})
 		default:
-			result.Error = cmp.Or(state.checkSealFence(part), state.checkOwnedSealCount(part.GetSealChange()))
+			result.Error = state.checkSealFence(part)
 		}
 		if result.Error != nil {
 			return

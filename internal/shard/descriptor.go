@@ -121,7 +121,6 @@ func (state *State) clipTo(span keyspan.Span) *State {
 	clipped.Descriptor, clipped.Pending, clipped.Prepared = state.makeNextDescriptor(), nil, nil
 	clipped.Descriptor.Start, clipped.Descriptor.End = span.Start, span.End
 	clipped.SealRemovals = clipSealRemovals(state.SealRemovals, span)
-	clipped.setOwnedSeals(clipOwnedSeals(state.OwnedSeals, span))
 	for _, pending := range state.Pending {
 		if span.ContainsKey(pending.Request.GetHomeKey()) {
 			clipped.Pending = append(clipped.Pending, pending)

@@ -109,7 +109,6 @@ func Open(tree *lsm.Tree, metadata []byte) (*Machine, error) {
 func newMachine(tree *lsm.Tree, decoded *shardpb.Metadata, sealed sealedResults, seals *sealset.Set) *Machine {
 	machine := &Machine{tree: tree, state: *importState(decoded), results: importResultTable(decoded, sealed)}
 	machine.state.Seals = seals.ClipTo(decoded.Shard.GetKeySpan())
-	machine.state.setOwnedSeals(decoded.OwnedSeals)
 	machine.reservations = indexReservations(machine.state.Prepared)
 	machine.publishState()
 	return machine
@@ -225,7 +224,7 @@ func encodeMetadata(state *State, results *resultTable) []byte {
 		ClusterVersion: state.ClusterVersion, Prepared: state.Prepared, Pending: state.Pending, Receipts: state.Receipts,
 		ExpiredRequests: results.exportExpired(), SealRemovalTimestamp: uint64(state.SealRemovalTimestamp), Recoveries: state.Recoveries,
 		RequestThreshold: uint64(results.threshold), Clients: results.exportClients(), Rejoins: state.Rejoins, PendingSplits: state.PendingSplits,
-		SealRemovals: state.SealRemovals, OwnedSeals: state.OwnedSeals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
+		SealRemovals: state.SealRemovals, RequestedGcThreshold: uint64(state.RequestedGCThreshold),
 		ReadThreshold: uint64(state.readThreshold),
 	}
 	encoded, err := metadata.MarshalVT()

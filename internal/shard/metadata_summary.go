@@ -11,7 +11,7 @@ func SummarizeMetadata(metadata []byte) (summary []byte, unresolvedWatermark hlc
 	}
 	unresolvedWatermark = importState(decoded).GetUnresolvedWatermark()
 	decoded.Prepared, decoded.Pending, decoded.Receipts, decoded.Clients, decoded.SealBlocks = nil, nil, nil, nil, nil
-	decoded.SealRemovals, decoded.OwnedSeals = nil, nil
+	decoded.SealRemovals = nil
 	summary, err = decoded.MarshalVT()
 	return summary, unresolvedWatermark, err
 }

@@ -45,19 +45,13 @@ func (state *State) clipSpans(spans []*pb.Span) (clipped []keyspan.Span) {
 
 // resolveSeals applies the committed part of a write that changes seals.
 func (state *State) resolveSeals(part *pb.WriteRequest) {
-	spans, owner, timestamp := state.clipSpans(shardpb.ListSpans(part)), part.SealChange.GetOwner(), state.HighestTimestamp
-	switch {
-	case !shardpb.AddsSeals(part):
-		if owner == "" {
-			state.Seals = state.Seals.RemoveSpans(spans)
-		}
-		state.setOwnedSeals(subtractOwnedSeals(state.OwnedSeals, owner, spans[0]))
-		state.recordSealRemovals(spans, timestamp)
-	case owner == "":
+	spans, timestamp := state.clipSpans(shardpb.ListSpans(part)), state.HighestTimestamp
+	if shardpb.AddsSeals(part) {
 		state.Seals = state.Seals.AddSpans(spans, timestamp)
-	default:
-		state.setOwnedSeals(append(subtractOwnedSeals(state.OwnedSeals, owner, spans[0]), newOwnedSeal(owner, spans[0], uint64(timestamp))))
+		return
 	}
+	state.Seals = state.Seals.RemoveSpans(spans)
+	state.recordSealRemovals(spans, timestamp)
 }
 
 // checkSealFence refuses a write or part that would reverse a change of seals logged after its fence, because it may be delayed.
@@ -72,7 +66,7 @@ func (state *State) checkSealFence(request *pb.WriteRequest) *pb.Error {
 		if state.hasSealRemovalAfter(spans, fence) {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has removed a seal since timestamp %d", state.Descriptor.Id, fence)
 		}
-	case change.Owner == "" && state.hasSealAfter(spans, fence), state.hasOwnedSealAfter(change.Owner, change.Span.GetKeySpan(), fence):
+	case state.hasSealAfter(spans, fence):
 		return pb.NewError(pb.ErrorCode_ERROR_CODE_STALE_FENCE, "shard %d has added a seal since timestamp %d", state.Descriptor.Id, fence)
 	}
 	return nil
@@ -121,7 +115,7 @@ func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
 	} else {
 		isRefused := state.putsSealedKey(request)
 		hasConflict = slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-			return !next.Delete && state.isSealed(next.Key) == isRefused && state.hasSealingPartOfKind(keyspan.FromKey(next.Key), isRefused)
+			return !next.Delete && state.Seals.ContainsKey(next.Key) == isRefused && state.hasSealingPartOfKind(keyspan.FromKey(next.Key), isRefused)
 		})
 	}
 	if hasConflict {
@@ -143,15 +137,9 @@ func (state *State) hasSealAfter(spans []keyspan.Span, timestamp hlc.Timestamp) 
 
 // putsSealedKey reports whether request puts a key that is sealed in this shard.
 func (state *State) putsSealedKey(request *pb.WriteRequest) bool {
-	return state.hasSeals() && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
-		return !next.Delete && state.isSealed(next.Key)
+	return state.Seals != nil && slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {
+		return !next.Delete && state.Seals.ContainsKey(next.Key)
 	})
-}
-
-func (state *State) hasSeals() bool { return state.Seals != nil || state.OwnedSealKeys != nil }
-
-func (state *State) isSealed(key []byte) bool {
-	return state.Seals.ContainsKey(key) || state.OwnedSealKeys.ContainsKey(key)
 }
 
 // importSeals returns the seals of a checkpoint. Those of an installed snapshot are in its metadata, and others in segments.

@@ -51,9 +51,8 @@ type State struct {
 	Recoveries []*shardpb.Recovery
 	// PendingSplits has at most one element, except in data that was written before FinishSplit existed.
 	PendingSplits []*PendingSplit
-	// Seals and OwnedSealKeys hold the keys of the shard whose puts are refused. The second is the union of OwnedSeals.
-	Seals, OwnedSealKeys *sealset.Set
-	OwnedSeals           []*shardpb.OwnedSeal
+	// Seals holds the keys of the shard whose puts are refused.
+	Seals *sealset.Set
 	// SealRemovals cover the recent removals of seals, in the order of their starts.
 	// SealRemovalTimestamp is that of the last removal that they do not cover.
 	SealRemovals         []*shardpb.SealRemoval

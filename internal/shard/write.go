@@ -27,7 +27,7 @@ func (machine *Machine) applyPlainWrite(body []byte, timestamp hlc.Timestamp, ne
 		if next, remaining, isValid = cutMutation(remaining); !isValid || !span.ContainsKey(next.key) {
 			return false
 		}
-		if machine.state.hasSeals() && !next.isDelete && machine.state.isSealed(next.key) {
+		if seals := machine.state.Seals; seals != nil && !next.isDelete && seals.ContainsKey(next.key) {
 			return false
 		}
 		if len(machine.state.sealingParts) > 0 && machine.state.HasSealingPart(keyspan.FromKey(next.key)) {
@@ -68,12 +68,12 @@ func (machine *Machine) applyWrite(request *pb.WriteRequest, timestamp hlc.Times
 	}
 	var stored storedResult
 	staleFence := machine.state.checkSealFence(request)
-	unrecorded := cmp.Or(machine.state.CheckSealConflict(request), machine.state.checkOwnedSealCount(request.SealChange))
+	sealConflict := machine.state.CheckSealConflict(request)
 	switch {
 	case staleFence != nil:
 		stored.code = pb.ErrorCode_ERROR_CODE_ABORTED
-	case unrecorded != nil:
-		result.Error = unrecorded
+	case sealConflict != nil:
+		result.Error = sealConflict
 		return nil
 	case machine.state.putsSealedKey(request):
 		stored.code = pb.ErrorCode_ERROR_CODE_SEALED

@@ -22,12 +22,11 @@ const (
 // sealCall describes a call that changes a seal.
 type sealCall struct {
 	span                *pb.Span
-	owner               string
 	isRemoval, hasFence bool
 	attemptTimeout      time.Duration
 }
 
-// changeSeal is runSealCall without an owner or a fence.
+// changeSeal is runSealCall without a fence.
 func (cluster *cluster) changeSeal(span *pb.Span, isRemoval bool, attemptTimeout time.Duration, done func(*pb.Error)) {
 	cluster.runSealCall(sealCall{span: span, isRemoval: isRemoval, attemptTimeout: attemptTimeout}, done)
 }
@@ -46,7 +45,7 @@ func (cluster *cluster) requestSealFence(span *pb.Span, done func(*pb.Fence)) {
 // runSealCall makes and records one call. As in the clients, an attempt that takes longer than attemptTimeout is repeated
 // under the same ID and fence, and may continue after the call has ended.
 func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
-	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(call.span), IsRemoval: call.isRemoval, Owner: call.owner}
+	record := &checker.SealChange{StartTime: cluster.getTime(), Span: convertSpan(call.span), IsRemoval: call.isRemoval}
 	cluster.history.sealChanges = append(cluster.history.sealChanges, record)
 	id, isDone, attemptTimeout := cluster.newSealRequest(call.span).Id, false, call.attemptTimeout
 	var fence *pb.Fence
@@ -64,7 +63,7 @@ func (cluster *cluster) runSealCall(call sealCall, done func(*pb.Error)) {
 			return
 		}
 		fence = sentFence
-		request := &pb.SealRequest{Span: call.span, Id: id, Owner: call.owner, Fence: sentFence}
+		request := &pb.SealRequest{Span: call.span, Id: id, Fence: sentFence}
 		cluster.callAnyNode(func(gateway *node.Node) {
 			gateway.Purges.ChangeSeal("", request, call.isRemoval, func(response *pb.SealResponse, failure *pb.Error) {
 				if cluster.countOutcome("seal attempt", failure); failure == nil {
@@ -94,7 +93,7 @@ func (cluster *cluster) newSealRequest(span *pb.Span) *pb.SealRequest {
 	return &pb.SealRequest{Span: span, Id: &pb.RequestId{ClientId: cluster.random.Uint64() | 1, Sequence: 1, Timestamp: uint64(now)}}
 }
 
-// scheduleSeals seals random spans, with or without a purge, an owner or a fence, and soon unseals most of them.
+// scheduleSeals seals random spans, with or without a purge or a fence, and soon unseals most of them.
 func (cluster *cluster) scheduleSeals() {
 	cluster.world.Schedule(drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 		if !cluster.isFaultPhase() {
@@ -102,13 +101,12 @@ func (cluster *cluster) scheduleSeals() {
 		}
 		cluster.scheduleSeals()
 		span, attemptTimeout := cluster.drawSpan(), drawDuration(cluster.random, 20*time.Millisecond, time.Second)
-		call := sealCall{span: span, owner: drawElement(cluster.random, "", "", "first", "second"), attemptTimeout: attemptTimeout}
+		call := sealCall{span: span, attemptTimeout: attemptTimeout}
 		call.hasFence = cluster.random.IntN(4) != 0
 		scheduleRemoval := func(*pb.Error) {
 			cluster.world.Schedule(time.Nanosecond+drawInterval(cluster.random, callsPerSeal*cluster.callInterval), func() {
 				if cluster.isFaultPhase() {
 					call.span, call.isRemoval = drawElement(cluster.random, span, span, cluster.drawSpan()), true
-					call.owner = drawElement(cluster.random, call.owner, call.owner, "")
 					cluster.runSealCall(call, func(*pb.Error) {})
 				}
 			})
@@ -117,7 +115,6 @@ func (cluster *cluster) scheduleSeals() {
 			cluster.runSealCall(call, scheduleRemoval)
 			return
 		}
-		call.owner = ""
 		if call.hasFence {
 			cluster.requestSealFence(span, func(fence *pb.Fence) {
 				if cluster.isFaultPhase() {

@@ -3,8 +3,8 @@ package store
 // CountSeals returns the number of seals in the shards that this node leads.
 func (store *Store) CountSeals() (sealCount int) {
 	for local := range store.listReplicas() {
-		if state := local.replica.GetState(); local.replica.GetStatus().IsLeader {
-			sealCount += state.Seals.GetCount() + len(state.OwnedSeals)
+		if seals := local.replica.GetState().Seals; seals != nil && local.replica.GetStatus().IsLeader {
+			sealCount += seals.GetCount()
 		}
 	}
 	return sealCount

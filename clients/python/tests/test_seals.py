@@ -23,14 +23,3 @@ def test_removal_unseals_part_of_a_seal(client: Client) -> None:
     client.remove_seal(Span(b"part/m", b"part/n"))
     client.put(b"part/m", b"")
     assert client.list_seals(Span.from_prefix(b"part/")) == [Span(b"part/a", b"part/m"), Span(b"part/n", b"part/z")]
-
-
-def test_removal_with_an_owner_keeps_the_other_seals(client: Client) -> None:
-    span, tenant = Span.from_prefix(b"owned/"), Span.from_prefix(b"owned/1/")
-    client.create_seal(span, owner="retention")
-    client.delete_range(tenant, seal=True)
-    assert client.list_seals(span) == [span]
-    with pytest.raises(tidemark.InvalidArgumentError):
-        client.remove_seal(span, owner="")
-    client.remove_seal(span, owner="retention")
-    assert client.list_seals(span) == [tenant]

@@ -1935,8 +1935,6 @@ type Metadata struct {
 	SealRemovalTimestamp uint64 `protobuf:"fixed64,25,opt,name=seal_removal_timestamp,json=sealRemovalTimestamp,proto3" json:"seal_removal_timestamp,omitempty"`
 	// Sorted by start. They may overlap.
 	SealRemovals []*SealRemoval `protobuf:"bytes,26,rep,name=seal_removals,json=sealRemovals,proto3" json:"seal_removals,omitempty"`
-	// In the order of their creation. Those of one owner are disjoint.
-	OwnedSeals []*OwnedSeal `protobuf:"bytes,27,rep,name=owned_seals,json=ownedSeals,proto3" json:"owned_seals,omitempty"`
 	// The threshold of the last AdvanceGC, before holds and unresolved writes limited it.
 	RequestedGcThreshold uint64 `protobuf:"fixed64,35,opt,name=requested_gc_threshold,json=requestedGcThreshold,proto3" json:"requested_gc_threshold,omitempty"`
 	// The lowest readable timestamp, if it is above gc_threshold.
@@ -2110,13 +2108,6 @@ func (x *Metadata) GetSealRemovals() []*SealRemoval {
 	return nil
 }
 
-func (x *Metadata) GetOwnedSeals() []*OwnedSeal {
-	if x != nil {
-		return x.OwnedSeals
-	}
-	return nil
-}
-
 func (x *Metadata) GetRequestedGcThreshold() uint64 {
 	if x != nil {
 		return x.RequestedGcThreshold
@@ -2138,77 +2129,6 @@ func (x *Metadata) GetRecoveries() []*Recovery {
 	return nil
 }
 
-// OwnedSeal is a seal of [start, end) that a removal with its owner ends alone.
-type OwnedSeal struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
-	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	// Empty means no bound.
-	End []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	// When it was added.
-	Timestamp     uint64 `protobuf:"fixed64,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OwnedSeal) Reset() {
-	*x = OwnedSeal{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OwnedSeal) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OwnedSeal) ProtoMessage() {}
-
-func (x *OwnedSeal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OwnedSeal.ProtoReflect.Descriptor instead.
-func (*OwnedSeal) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *OwnedSeal) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
-}
-
-func (x *OwnedSeal) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *OwnedSeal) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *OwnedSeal) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
 // SealRemoval covers the removals of seals within [start, end) at or below timestamp.
 type SealRemoval struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2222,7 +2142,7 @@ type SealRemoval struct {
 
 func (x *SealRemoval) Reset() {
 	*x = SealRemoval{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2154,7 @@ func (x *SealRemoval) String() string {
 func (*SealRemoval) ProtoMessage() {}
 
 func (x *SealRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2167,7 @@ func (x *SealRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRemoval.ProtoReflect.Descriptor instead.
 func (*SealRemoval) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SealRemoval) GetStart() []byte {
@@ -2283,7 +2203,7 @@ type ExpiredRequests struct {
 
 func (x *ExpiredRequests) Reset() {
 	*x = ExpiredRequests{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2215,7 @@ func (x *ExpiredRequests) String() string {
 func (*ExpiredRequests) ProtoMessage() {}
 
 func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2228,7 @@ func (x *ExpiredRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequests.ProtoReflect.Descriptor instead.
 func (*ExpiredRequests) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExpiredRequests) GetClientId() uint64 {
@@ -2345,7 +2265,7 @@ type PendingSplit struct {
 
 func (x *PendingSplit) Reset() {
 	*x = PendingSplit{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2277,7 @@ func (x *PendingSplit) String() string {
 func (*PendingSplit) ProtoMessage() {}
 
 func (x *PendingSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2290,7 @@ func (x *PendingSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingSplit.ProtoReflect.Descriptor instead.
 func (*PendingSplit) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingSplit) GetIndex() uint64 {
@@ -2408,7 +2328,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2340,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2353,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ClientResults) GetClientId() uint64 {
@@ -2485,7 +2405,7 @@ type WriteResult struct {
 
 func (x *WriteResult) Reset() {
 	*x = WriteResult{}
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2417,7 @@ func (x *WriteResult) String() string {
 func (*WriteResult) ProtoMessage() {}
 
 func (x *WriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2430,7 @@ func (x *WriteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
 func (*WriteResult) Descriptor() ([]byte, []int) {
-	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WriteResult) GetSequence() uint64 {
@@ -2712,7 +2632,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10finish_timestamp\x18\n" +
 	" \x01(\x06R\x0ffinishTimestamp\x12\x12\n" +
 	"\x04seal\x18\f \x01(\bR\x04seal\x12!\n" +
-	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\xc1\t\n" +
+	"\frecovery_ids\x18\x12 \x03(\x06R\vrecoveryIds\"\x82\t\n" +
 	"\bMetadata\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x122\n" +
 	"\x05shard\x18\x02 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2734,19 +2654,12 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vseal_blocks\x18\x18 \x03(\fR\n" +
 	"sealBlocks\x124\n" +
 	"\x16seal_removal_timestamp\x18\x19 \x01(\x06R\x14sealRemovalTimestamp\x12C\n" +
-	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x12=\n" +
-	"\vowned_seals\x18\x1b \x03(\v2\x1c.tidemark.shard.v1.OwnedSealR\n" +
-	"ownedSeals\x124\n" +
+	"\rseal_removals\x18\x1a \x03(\v2\x1e.tidemark.shard.v1.SealRemovalR\fsealRemovals\x124\n" +
 	"\x16requested_gc_threshold\x18# \x01(\x06R\x14requestedGcThreshold\x12%\n" +
 	"\x0eread_threshold\x18% \x01(\x06R\rreadThreshold\x12;\n" +
 	"\n" +
 	"recoveries\x18( \x03(\v2\x1b.tidemark.shard.v1.RecoveryR\n" +
-	"recoveries\"g\n" +
-	"\tOwnedSeal\x12\x14\n" +
-	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x06R\ttimestamp\"S\n" +
+	"recoveries\"S\n" +
 	"\vSealRemoval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
@@ -2786,7 +2699,7 @@ func file_internal_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tidemark.shard.v1.Command
 	(*Prepare)(nil),                      // 1: tidemark.shard.v1.Prepare
@@ -2812,24 +2725,23 @@ var file_internal_shard_shardpb_shard_proto_goTypes = []any{
 	(*PreparedWrite)(nil),                // 21: tidemark.shard.v1.PreparedWrite
 	(*Receipt)(nil),                      // 22: tidemark.shard.v1.Receipt
 	(*Metadata)(nil),                     // 23: tidemark.shard.v1.Metadata
-	(*OwnedSeal)(nil),                    // 24: tidemark.shard.v1.OwnedSeal
-	(*SealRemoval)(nil),                  // 25: tidemark.shard.v1.SealRemoval
-	(*ExpiredRequests)(nil),              // 26: tidemark.shard.v1.ExpiredRequests
-	(*PendingSplit)(nil),                 // 27: tidemark.shard.v1.PendingSplit
-	(*ClientResults)(nil),                // 28: tidemark.shard.v1.ClientResults
-	(*WriteResult)(nil),                  // 29: tidemark.shard.v1.WriteResult
-	(*tidemarkpb.WriteRequest)(nil),      // 30: tidemark.v1.WriteRequest
-	(*tidemarkpb.RequestId)(nil),         // 31: tidemark.v1.RequestId
-	(*tidemarkpb.Span)(nil),              // 32: tidemark.v1.Span
-	(*tidemarkpb.Hold)(nil),              // 33: tidemark.v1.Hold
-	(*tidemarkpb.ReplicaDescriptor)(nil), // 34: tidemark.v1.ReplicaDescriptor
-	(*tidemarkpb.ShardRecovery)(nil),     // 35: tidemark.v1.ShardRecovery
-	(*tidemarkpb.ShardDescriptor)(nil),   // 36: tidemark.v1.ShardDescriptor
-	(*tidemarkpb.Error)(nil),             // 37: tidemark.v1.Error
-	(tidemarkpb.ErrorCode)(0),            // 38: tidemark.v1.ErrorCode
+	(*SealRemoval)(nil),                  // 24: tidemark.shard.v1.SealRemoval
+	(*ExpiredRequests)(nil),              // 25: tidemark.shard.v1.ExpiredRequests
+	(*PendingSplit)(nil),                 // 26: tidemark.shard.v1.PendingSplit
+	(*ClientResults)(nil),                // 27: tidemark.shard.v1.ClientResults
+	(*WriteResult)(nil),                  // 28: tidemark.shard.v1.WriteResult
+	(*tidemarkpb.WriteRequest)(nil),      // 29: tidemark.v1.WriteRequest
+	(*tidemarkpb.RequestId)(nil),         // 30: tidemark.v1.RequestId
+	(*tidemarkpb.Span)(nil),              // 31: tidemark.v1.Span
+	(*tidemarkpb.Hold)(nil),              // 32: tidemark.v1.Hold
+	(*tidemarkpb.ReplicaDescriptor)(nil), // 33: tidemark.v1.ReplicaDescriptor
+	(*tidemarkpb.ShardRecovery)(nil),     // 34: tidemark.v1.ShardRecovery
+	(*tidemarkpb.ShardDescriptor)(nil),   // 35: tidemark.v1.ShardDescriptor
+	(*tidemarkpb.Error)(nil),             // 36: tidemark.v1.Error
+	(tidemarkpb.ErrorCode)(0),            // 37: tidemark.v1.ErrorCode
 }
 var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
-	30, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
+	29, // 0: tidemark.shard.v1.Command.write:type_name -> tidemark.v1.WriteRequest
 	1,  // 1: tidemark.shard.v1.Command.prepare:type_name -> tidemark.shard.v1.Prepare
 	2,  // 2: tidemark.shard.v1.Command.decide:type_name -> tidemark.shard.v1.Decide
 	4,  // 3: tidemark.shard.v1.Command.resolve:type_name -> tidemark.shard.v1.Resolve
@@ -2845,44 +2757,43 @@ var file_internal_shard_shardpb_shard_proto_depIdxs = []int32{
 	6,  // 13: tidemark.shard.v1.Command.cancel:type_name -> tidemark.shard.v1.Cancel
 	12, // 14: tidemark.shard.v1.Command.finish_split:type_name -> tidemark.shard.v1.FinishSplit
 	7,  // 15: tidemark.shard.v1.Command.change_seals:type_name -> tidemark.shard.v1.ChangeSeals
-	30, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
-	31, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
+	29, // 16: tidemark.shard.v1.Prepare.part:type_name -> tidemark.v1.WriteRequest
+	30, // 17: tidemark.shard.v1.Decide.id:type_name -> tidemark.v1.RequestId
 	4,  // 18: tidemark.shard.v1.Order.resolve:type_name -> tidemark.shard.v1.Resolve
-	32, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
-	31, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
-	31, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
-	31, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
-	32, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
+	31, // 19: tidemark.shard.v1.Order.participant_span:type_name -> tidemark.v1.Span
+	30, // 20: tidemark.shard.v1.Resolve.id:type_name -> tidemark.v1.RequestId
+	30, // 21: tidemark.shard.v1.Finish.id:type_name -> tidemark.v1.RequestId
+	30, // 22: tidemark.shard.v1.Cancel.id:type_name -> tidemark.v1.RequestId
+	31, // 23: tidemark.shard.v1.ChangeSeals.spans:type_name -> tidemark.v1.Span
 	10, // 24: tidemark.shard.v1.GCPolicy.holds:type_name -> tidemark.shard.v1.HoldRecord
-	33, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
-	34, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
-	35, // 27: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
-	36, // 28: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
+	32, // 25: tidemark.shard.v1.HoldRecord.hold:type_name -> tidemark.v1.Hold
+	33, // 26: tidemark.shard.v1.ChangeReplicas.replicas:type_name -> tidemark.v1.ReplicaDescriptor
+	34, // 27: tidemark.shard.v1.Rejoin.replacements:type_name -> tidemark.v1.ShardRecovery
+	35, // 28: tidemark.shard.v1.Membership.shard:type_name -> tidemark.v1.ShardDescriptor
 	17, // 29: tidemark.shard.v1.Membership.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	30, // 30: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
-	37, // 31: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
-	30, // 32: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
-	31, // 33: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
-	32, // 34: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
-	36, // 35: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
+	29, // 30: tidemark.shard.v1.PendingWrite.request:type_name -> tidemark.v1.WriteRequest
+	36, // 31: tidemark.shard.v1.PendingWrite.error:type_name -> tidemark.v1.Error
+	29, // 32: tidemark.shard.v1.PreparedWrite.part:type_name -> tidemark.v1.WriteRequest
+	30, // 33: tidemark.shard.v1.Receipt.id:type_name -> tidemark.v1.RequestId
+	31, // 34: tidemark.shard.v1.Receipt.spans:type_name -> tidemark.v1.Span
+	35, // 35: tidemark.shard.v1.Metadata.shard:type_name -> tidemark.v1.ShardDescriptor
 	20, // 36: tidemark.shard.v1.Metadata.pending:type_name -> tidemark.shard.v1.PendingWrite
 	21, // 37: tidemark.shard.v1.Metadata.prepared:type_name -> tidemark.shard.v1.PreparedWrite
 	22, // 38: tidemark.shard.v1.Metadata.receipts:type_name -> tidemark.shard.v1.Receipt
-	28, // 39: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
+	27, // 39: tidemark.shard.v1.Metadata.clients:type_name -> tidemark.shard.v1.ClientResults
 	17, // 40: tidemark.shard.v1.Metadata.rejoins:type_name -> tidemark.shard.v1.RejoinRecord
-	27, // 41: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
+	26, // 41: tidemark.shard.v1.Metadata.pending_splits:type_name -> tidemark.shard.v1.PendingSplit
 	9,  // 42: tidemark.shard.v1.Metadata.gc_policy:type_name -> tidemark.shard.v1.GCPolicy
-	26, // 43: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
-	25, // 44: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
-	24, // 45: tidemark.shard.v1.Metadata.owned_seals:type_name -> tidemark.shard.v1.OwnedSeal
-	18, // 46: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
-	29, // 47: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
-	38, // 48: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 43: tidemark.shard.v1.Metadata.expired_requests:type_name -> tidemark.shard.v1.ExpiredRequests
+	24, // 44: tidemark.shard.v1.Metadata.seal_removals:type_name -> tidemark.shard.v1.SealRemoval
+	18, // 45: tidemark.shard.v1.Metadata.recoveries:type_name -> tidemark.shard.v1.Recovery
+	28, // 46: tidemark.shard.v1.ClientResults.results:type_name -> tidemark.shard.v1.WriteResult
+	37, // 47: tidemark.shard.v1.WriteResult.code:type_name -> tidemark.v1.ErrorCode
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_shardpb_shard_proto_init() }
@@ -2914,7 +2825,7 @@ func file_internal_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_shardpb_shard_proto_rawDesc), len(file_internal_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

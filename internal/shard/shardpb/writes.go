@@ -79,7 +79,7 @@ func ClipWrite(request *pb.WriteRequest, span keyspan.Span) *pb.WriteRequest {
 	}
 	if change := request.GetSealChange(); change != nil {
 		if clipped := change.Span.GetKeySpan().Intersect(span); !clipped.IsEmpty() {
-			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence, Owner: change.Owner}
+			part.SealChange = &pb.SealChange{Span: pb.NewSpan(clipped), IsRemoval: change.IsRemoval, Fence: change.Fence}
 		}
 	}
 	if len(part.Mutations)+len(part.RangeDeletes) == 0 && part.SealChange == nil {

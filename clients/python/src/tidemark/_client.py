@@ -309,22 +309,20 @@ class Client:
             time.sleep(max(min(_ERASURE_POLL_SECONDS, deadline - time.monotonic()), 0))
         raise TimeoutError(f"purge {purge_id} is not reported erased after {timeout} s")
 
-    def create_seal(self, span: Span, *, owner: str | None = None) -> int:
+    def create_seal(self, span: Span) -> int:
         """Make every batch that puts a key of span raise SealedError, and return a timestamp at or above every put in it.
 
-        A seal with an owner can be removed alone. After OutcomeUnknownError, the whole span or none of it is sealed.
+        After OutcomeUnknownError, the whole span or none of it is sealed.
         """
-        return self._change_seal("Purges/CreateSeal", span, owner)
+        return self._change_seal("Purges/CreateSeal", span)
 
-    def remove_seal(self, span: Span, *, owner: str | None = None) -> None:
-        """End the seals of owner in span, or without an owner all seals there. It applies to the whole span or to none of it."""
-        self._change_seal("Purges/RemoveSeal", span, owner)
+    def remove_seal(self, span: Span) -> None:
+        """Unseal every key of span, whichever calls sealed it. It applies to the whole span or to none of it."""
+        self._change_seal("Purges/RemoveSeal", span)
 
-    def _change_seal(self, method: str, span: Span, owner: str | None) -> int:
-        if owner == "":
-            raise InvalidArgumentError("owner is empty, expected 1 to 256 bytes or None")
+    def _change_seal(self, method: str, span: Span) -> int:
         request_id = kv_pb2.RequestId(client_id=secrets.randbits(64) | 1, sequence=1, timestamp=time.time_ns())
-        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id, owner=owner)
+        request = purges_pb2.SealRequest(span=encode_span(span), id=request_id)
         retry = Retry(self._timeout)
         try:
             while True:
