@@ -82,9 +82,8 @@ type Coordinator struct {
 	backoffCount int
 	voterPolls   voterPollState
 	// isUnavailable holds the shards of markUnavailable.
-	isUnavailable map[identity.ShardID]bool
-	// sealPriorities are the active ones that this node has received as a leader.
-	sealPriorities []*coordinatorpb.SealPriority
+	isUnavailable  map[identity.ShardID]bool
+	sealPriorities []sealPriority
 	// receiptWaiters wait for the visit after the one in progress, if isVisitingReceipts is set.
 	receiptWaiters     []func(*pb.Error)
 	isVisitingReceipts bool

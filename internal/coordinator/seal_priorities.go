@@ -9,7 +9,9 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // A change of seals commits only if no opposite change overlaps it from its fence on, so frequent ones would starve it.
@@ -19,26 +21,36 @@ import (
 // sealPriorityTimeout exceeds the time that a caller needs to retry with a new fence.
 const sealPriorityTimeout = 2 * time.Second
 
-// SetSealPriority starts, renews or ends the priority of the call that write, a change of seals, belongs to. It does not wait.
+// sealPriority is a SealPriority that this node has received as the leader of a shard.
+type sealPriority struct {
+	*coordinatorpb.SealPriority
+	shardID identity.ShardID
+}
+
+// SetSealPriority starts, renews or ends the priority of write, a change of seals or a purge with a seal. It does not wait.
 func (coordinator *Coordinator) SetSealPriority(write *pb.WriteRequest, isActive bool) {
-	priority := &coordinatorpb.SealPriority{Id: write.Id, Change: write.SealChange, IsActive: isActive}
-	job := &job{coordinator: coordinator, timeout: sealPriorityTimeout}
-	job.visitSpans([]*pb.Span{write.SealChange.Span}, func([]*pb.Span) *coordinatorpb.ShardRequest {
+	operationHash, job := shard.ComputeFingerprint(write).OperationHash, &job{coordinator: coordinator, timeout: sealPriorityTimeout}
+	job.visitSpans(shardpb.ListSpans(write), func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+		priority := &coordinatorpb.SealPriority{OperationHash: operationHash, IsRemoval: write.SealChange.GetIsRemoval()}
+		if write.SealChange != nil { // A purge has a new ID in each attempt, and precedes every removal instead.
+			priority.IdTimestamp = write.Id.Timestamp
+		}
+		if isActive {
+			priority.Spans = spans
+		}
 		return &coordinatorpb.ShardRequest{SetSealPriority: priority}
 	}, func(hlc.Timestamp, *pb.Error) {})
 }
 
 func (handler *shardHandler) setSealPriority(*shard.State) *coordinatorpb.ShardResponse {
-	coordinator, priority := handler.coordinator, proto.CloneOf(handler.request.SetSealPriority)
-	coordinator.sealPriorities = slices.DeleteFunc(coordinator.sealPriorities, func(other *coordinatorpb.SealPriority) bool {
-		return other.Id.GetClientId() == priority.Id.GetClientId()
+	coordinator, priority := handler.coordinator, sealPriority{proto.CloneOf(handler.request.SetSealPriority), handler.shardID}
+	coordinator.sealPriorities = slices.DeleteFunc(coordinator.sealPriorities, func(other sealPriority) bool {
+		return other.shardID == priority.shardID && other.OperationHash == priority.OperationHash && other.IsRemoval == priority.IsRemoval
 	})
-	if priority.IsActive {
+	if len(priority.Spans) > 0 {
 		coordinator.sealPriorities = append(coordinator.sealPriorities, priority)
 		coordinator.options.Loop.Schedule(sealPriorityTimeout, func() {
-			coordinator.sealPriorities = slices.DeleteFunc(coordinator.sealPriorities, func(other *coordinatorpb.SealPriority) bool {
-				return other == priority
-			})
+			coordinator.sealPriorities = slices.DeleteFunc(coordinator.sealPriorities, func(other sealPriority) bool { return other == priority })
 		})
 	}
 	return &coordinatorpb.ShardResponse{}
@@ -46,9 +58,9 @@ func (handler *shardHandler) setSealPriority(*shard.State) *coordinatorpb.ShardR
 
 // checkSealPriorities returns a retryable error if an opposite change with an earlier ID has priority over change, or nil.
 func (coordinator *Coordinator) checkSealPriorities(id *pb.RequestId, change *pb.SealChange) *pb.Error {
+	overlapsChange := func(span *pb.Span) bool { return span.GetKeySpan().Overlaps(change.Span.GetKeySpan()) }
 	for _, priority := range coordinator.sealPriorities {
-		if priority.Change.GetIsRemoval() != change.IsRemoval && priority.Id.GetTimestamp() < id.GetTimestamp() &&
-			priority.Change.GetSpan().GetKeySpan().Overlaps(change.Span.GetKeySpan()) {
+		if priority.IsRemoval != change.IsRemoval && priority.IdTimestamp < id.GetTimestamp() && slices.ContainsFunc(priority.Spans, overlapsChange) {
 			return pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "an earlier, opposite change of seals in the span has priority")
 		}
 	}

@@ -167,10 +167,18 @@ func hideStaleFence(write *pb.WriteRequest, response *pb.Response) *pb.Response 
 
 // sendPurge sends an admitted write to its home shard. One with a seal gets its cutoff when it commits.
 func (service *Service) sendPurge(write *pb.WriteRequest, respond store.Responder) {
-	if write.Purge.GetSeal() {
-		write = copyWrite(write, write.Id, write.LowestUnansweredSequence, 0)
+	coordinator := service.options.Coordinator
+	if !write.Purge.GetSeal() {
+		coordinator.Serve(&pb.Request{Write: write}, respond)
+		return
 	}
-	service.options.Coordinator.Serve(&pb.Request{Write: write}, respond)
+	write = copyWrite(write, write.Id, write.LowestUnansweredSequence, 0)
+	coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
+		if isStale := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE; isStale || response.Error == nil {
+			coordinator.SetSealPriority(write, isStale)
+		}
+		respond(response)
+	})
 }
 
 // IssueSealFence returns the fence for a change of the seals of valid spans.

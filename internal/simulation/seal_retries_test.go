@@ -45,38 +45,42 @@ func TestRetryOfASealChangeSkipsItsAbortedIDsInOneLookup(t *testing.T) {
 	}
 }
 
-// The jobs repeat the opposite change of single keys without a pause, so that one overlaps almost every attempt.
+// requireCompletionUnderContention repeats runAttempt while 16 jobs remove, or else create, the seals of keys 1 to 8 without a pause.
+func (scenario *scenario) requireCompletionUnderContention(isRemoval bool, runAttempt func() *pb.Error) {
+	const jobCount = 16
+	t, isStopped, completedCount := scenario.t, false, 0
+	var repeatChange func(*pb.Span)
+	repeatChange = func(span *pb.Span) {
+		scenario.changeSeal(span, isRemoval, time.Second, func(failure *pb.Error) {
+			if failure == nil {
+				completedCount++
+			}
+			if !isStopped {
+				repeatChange(span)
+			}
+		})
+	}
+	for job := range jobCount {
+		repeatChange(makeKeySpan(1+job%8, 2+job%8))
+	}
+	require.True(t, scenario.runUntil(func() bool { return completedCount > 2*jobCount }, time.Minute))
+	for attemptCount := 1; runAttempt() != nil; attemptCount++ {
+		require.Less(t, attemptCount, 8)
+	}
+	isStopped, completedCount = true, 0
+	require.True(t, scenario.runUntil(func() bool { return completedCount == jobCount }, time.Minute))
+	scenario.requireSealChange(makeKeySpan(1, 9), true) // The history lacks the contended call.
+}
+
 func TestContendedChangeOfSealsCompletes(t *testing.T) {
 	for _, isRemoval := range []bool{false, true} {
 		t.Run(fmt.Sprint("isRemoval=", isRemoval), func(t *testing.T) {
 			runNamedScenario(t, func(scenario *scenario, gateway *machine) {
-				t, request, isStopped, completedCount := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9)), false, 0
-				var repeatChange func(*pb.Span)
-				repeatChange = func(span *pb.Span) {
-					scenario.changeSeal(span, !isRemoval, time.Second, func(failure *pb.Error) {
-						if failure == nil {
-							completedCount++
-						}
-						if !isStopped {
-							repeatChange(span)
-						}
-					})
-				}
-				for job := range 16 {
-					repeatChange(makeKeySpan(1+job%8, 2+job%8))
-				}
-				require.True(t, scenario.runUntil(func() bool { return completedCount > 32 }, time.Minute))
-				for attemptCount := 1; ; attemptCount++ {
+				request := scenario.newSealRequest(makeKeySpan(1, 9))
+				scenario.requireCompletionUnderContention(!isRemoval, func() *pb.Error {
 					request.Fence = scenario.issueFence(gateway, request.Span)
-					failure := scenario.serveSealChange(gateway, request, isRemoval)
-					if failure == nil {
-						break
-					}
-					require.Less(t, attemptCount, 8, "%v", failure)
-				}
-				isStopped, completedCount = true, 0
-				require.True(t, scenario.runUntil(func() bool { return completedCount == 16 }, time.Minute))
-				scenario.requireSealChange(request.Span, true) // The history lacks the contended call.
+					return scenario.serveSealChange(gateway, request, isRemoval)
+				})
 			})
 		})
 	}
@@ -109,4 +113,14 @@ func TestPriorityOfASealChangeEndsWithItsCommitOrExpires(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestContendedSealedPurgeCompletes(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		scenario.requireCompletionUnderContention(true, func() *pb.Error {
+			write := scenario.makeSealedPurge("", 1, 2, 3, 4, 5, 6, 7, 8)
+			write.Purge.Fence = scenario.issueFence(gateway, write.RangeDeletes...)
+			return scenario.serveWrite(gateway, write).Error
+		})
+	})
 }

@@ -406,13 +406,15 @@ func (x *ResultQuery) GetSealChange() *tidemarkpb.SealChange {
 	return nil
 }
 
-// SealPriority makes a leader delay the changes that are opposite to change, overlap it and have a later id.timestamp.
+// SealPriority makes a leader delay the opposite changes of seals that overlap spans and have a later id.timestamp.
 type SealPriority struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     *tidemarkpb.RequestId  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Change *tidemarkpb.SealChange `protobuf:"bytes,2,opt,name=change,proto3" json:"change,omitempty"`
-	// If not set, the priority of id.client_id ends.
-	IsActive      bool `protobuf:"varint,3,opt,name=is_active,json=isActive,proto3" json:"is_active,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With is_removal, it identifies the priority within a shard.
+	OperationHash uint32 `protobuf:"fixed32,1,opt,name=operation_hash,json=operationHash,proto3" json:"operation_hash,omitempty"`
+	IsRemoval     bool   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
+	IdTimestamp   uint64 `protobuf:"fixed64,3,opt,name=id_timestamp,json=idTimestamp,proto3" json:"id_timestamp,omitempty"`
+	// Empty ends the priority.
+	Spans         []*tidemarkpb.Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,25 +449,32 @@ func (*SealPriority) Descriptor() ([]byte, []int) {
 	return file_internal_coordinator_coordinatorpb_coordinator_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *SealPriority) GetId() *tidemarkpb.RequestId {
+func (x *SealPriority) GetOperationHash() uint32 {
 	if x != nil {
-		return x.Id
+		return x.OperationHash
 	}
-	return nil
+	return 0
 }
 
-func (x *SealPriority) GetChange() *tidemarkpb.SealChange {
+func (x *SealPriority) GetIsRemoval() bool {
 	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *SealPriority) GetIsActive() bool {
-	if x != nil {
-		return x.IsActive
+		return x.IsRemoval
 	}
 	return false
+}
+
+func (x *SealPriority) GetIdTimestamp() uint64 {
+	if x != nil {
+		return x.IdTimestamp
+	}
+	return 0
+}
+
+func (x *SealPriority) GetSpans() []*tidemarkpb.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
 }
 
 // Relay asks a follower to pass a request that needs the leader on to it.
@@ -917,11 +926,13 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"value_hash\x18\x03 \x01(\aR\tvalueHash\x128\n" +
 	"\vseal_change\x18\x04 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
-	"sealChange\"\x84\x01\n" +
-	"\fSealPriority\x12&\n" +
-	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12/\n" +
-	"\x06change\x18\x02 \x01(\v2\x17.tidemark.v1.SealChangeR\x06change\x12\x1b\n" +
-	"\tis_active\x18\x03 \x01(\bR\bisActive\"^\n" +
+	"sealChange\"\xa0\x01\n" +
+	"\fSealPriority\x12%\n" +
+	"\x0eoperation_hash\x18\x01 \x01(\aR\roperationHash\x12\x1d\n" +
+	"\n" +
+	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12!\n" +
+	"\fid_timestamp\x18\x03 \x01(\x06R\vidTimestamp\x12'\n" +
+	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x94\x04\n" +
@@ -1004,23 +1015,22 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	13, // 10: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
 	12, // 11: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
 	15, // 12: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	12, // 13: tidemark.coordinator.v1.SealPriority.id:type_name -> tidemark.v1.RequestId
-	15, // 14: tidemark.coordinator.v1.SealPriority.change:type_name -> tidemark.v1.SealChange
-	16, // 15: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	17, // 16: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	18, // 17: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	19, // 18: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	13, // 19: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	20, // 20: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	12, // 21: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 22: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	5,  // 23: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	17, // 24: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	13, // 13: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	16, // 14: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	17, // 15: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	18, // 16: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	19, // 17: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	13, // 18: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	20, // 19: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	12, // 20: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 21: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	5,  // 22: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	17, // 23: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
