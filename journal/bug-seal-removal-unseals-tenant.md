@@ -1,26 +1,39 @@
-# Removing a purge's temporary seal unsealed a tenant that was offboarded meanwhile
+# Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile
 
-State: fixed
+State: unfixable
 
 **Found by:** the project's own review, as a limit of the seal that [excludes edits during a purge](bug-edit-survives-purge.md).
 
 **How it showed:** In a simulated cluster, a span was sealed, a part of it was purged with a seal, and the first seal was removed. A put in
 that part then succeeded.
 
-**Cause:** A removal could not say which seal it meant, so `RemoveSeal` unsealed its whole span.
+**Cause:** A removal does not say which seal it means, and unseals every key of its span, as the manual promises.
 
-**Fix:** A seal can have an owner. It lies beside all other seals, and a removal with that owner ends it alone. The manual's procedure now uses one.
-A removal without an owner still unseals every key, as promised, which also clears the seal of a job that crashed.
+**Why no default is right:** Take three calls in turn: `CreateSeal` of a span, a purge with a seal of all or a part of it, and `RemoveSeal` of the span.
 
-**Why the caller must name the seal:** Take "seal a tenant, purge it with a seal, remove the seal of the tenant". A retention job that overlaps an
-offboarding sends these calls, and needs the tenant to stay sealed. An operator who freezes, empties and reopens a tenant sends the same ones, and
-needs it unsealed. No rule on the old requests serves both.
+1. A retention job sends the first and the third, and an offboarding the second. The purged keys must stay sealed.
+2. An operator freezes a tenant, empties it or one of its channels, and reopens it. The purged keys must be unsealed.
 
-Rejected on paper: removing only the seals with the timestamp that `CreateSeal` returned. A creation overwrites the timestamps of earlier
-seals, and two temporary seals that overlap would still end each other.
+The cluster can receive the same bytes at the same times in both runs. Request IDs do not link the calls: each seal call has a random client ID.
+Both runs can use one user or none, one client object, or one process for each command. So the cluster and the clients answer both alike, and each answer is wrong in one:
 
-**Tests:** `TestTenantThatIsOffboardedDuringAnotherPurgeStaysSealed`, whose temporary seal now has an owner, and the other tests of
-`internal/simulation/owned_seals_test.go`. The random simulation draws owners, and the checker knows them.
+| Default | Fails |
+|---|---|
+| The removal unseals every key (the current one) | Run 1 |
+| Seals nest, are counted, or a purge's seal outlasts a removal of a temporary one | Run 2: an acknowledged removal leaves keys sealed, against the promise of every release with seals |
+| The removal is refused | Both: the job's span, or the reopened tenant, stays sealed |
+| The purge waits for the removal, or is refused | Run 2, whose removal follows the purge |
 
-**Cost:** The field `owner`, `--owner`, two Go methods, and `owned_seals` in checkpoints. A shard takes 1,024 such seals. A program that follows the
-earlier procedure must add an owner to gain anything.
+Only a new argument can tell the runs apart, and that helps no program that lacks it.
+
+**Attempt, removed:** Commit 71f943c gave a seal an optional owner, and a removal with that owner ended it alone. That worked for callers that
+opted in, but the calls above failed as before, so it was a feature and no fix. It cost a field in requests and log entries, `--owner`, two Go methods,
+a Python argument, a second set of seals to check for each put, `owned_seals` in checkpoints, and a limit of 1,024 for each shard.
+`seal list` did not show owners. No release stored one.
+
+Rejected on paper: removing only the seals with the timestamp that `CreateSeal` returned. That is a new argument too, a creation overwrites the
+timestamps of earlier seals, and two temporary seals that overlap would still end each other.
+
+**Workaround:** Remove only the parts that were not sealed before, and offboard nothing in the span meanwhile, or repeat that purge with a seal under a new name afterwards.
+
+**Test:** `TestTenantThatIsOffboardedDuringAnotherPurgeStaysSealed` in `internal/simulation`, which is expected to fail.

@@ -111,7 +111,7 @@ func (state *State) CheckSealConflict(request *pb.WriteRequest) *pb.Error {
 	if shardpb.ChangesSeals(request) { // Opposite changes take the same order on every shard.
 		hasConflict = slices.ContainsFunc(shardpb.ListSpans(request), func(span *pb.Span) bool {
 			return state.hasSealingPartOfKind(span.GetKeySpan(), shardpb.AddsSeals(request))
-		})
+		}) && state.checkSealFence(request) == nil // A stale change is refused at once, because further ones could keep it waiting.
 	} else {
 		isRefused := state.putsSealedKey(request)
 		hasConflict = slices.ContainsFunc(request.GetMutations(), func(next *pb.Mutation) bool {

@@ -64,9 +64,11 @@ func (scenario *scenario) requireCompletionUnderContention(isRemoval bool, runAt
 		repeatChange(makeKeySpan(1+job%8, 2+job%8))
 	}
 	require.True(t, scenario.runUntil(func() bool { return completedCount > 2*jobCount }, time.Minute))
+	startTime := scenario.getTime()
 	for attemptCount := 1; runAttempt() != nil; attemptCount++ {
 		require.Less(t, attemptCount, 8)
 	}
+	require.Less(t, scenario.getTime()-startTime, time.Second, "simulated duration of the call")
 	isStopped, completedCount = true, 0
 	require.True(t, scenario.runUntil(func() bool { return completedCount == jobCount }, time.Minute))
 	scenario.requireSealChange(makeKeySpan(1, 9), true) // The history lacks the contended call.
