@@ -746,9 +746,7 @@ type SealChange struct {
 	Span      *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	IsRemoval bool                   `protobuf:"varint,2,opt,name=is_removal,json=isRemoval,proto3" json:"is_removal,omitempty"`
 	// The write fails with STALE_FENCE if an opposite change of one of its keys may have been logged above this timestamp.
-	Fence uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	// That of the SealRequest.
-	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Fence         uint64 `protobuf:"fixed64,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,13 +800,6 @@ func (x *SealChange) GetFence() uint64 {
 		return x.Fence
 	}
 	return 0
-}
-
-func (x *SealChange) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
 }
 
 // PurgeOptions describes the range deletes of one write.
@@ -2732,14 +2723,13 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\rhome_position\x18\b \x01(\rR\fhomePosition\x12'\n" +
 	"\x0fafter_timestamp\x18\t \x01(\x06R\x0eafterTimestamp\x128\n" +
 	"\vseal_change\x18\x10 \x01(\v2\x17.tidemark.v1.SealChangeR\n" +
-	"sealChange\"~\n" +
+	"sealChange\"h\n" +
 	"\n" +
 	"SealChange\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xce\x02\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xce\x02\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +

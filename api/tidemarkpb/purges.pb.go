@@ -1249,10 +1249,8 @@ type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
 	// The same in every attempt of a call. Once one has succeeded, no other changes anything.
-	Id    *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Fence *Fence     `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
-	// If set, CreateSeal adds a seal beside all others, and RemoveSeal ends only the seals with this owner. At most 256 bytes.
-	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Id            *RequestId `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Fence         *Fence     `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1306,13 +1304,6 @@ func (x *SealRequest) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
-}
-
-func (x *SealRequest) GetOwner() string {
-	if x != nil {
-		return x.Owner
-	}
-	return ""
 }
 
 type SealResponse struct {
@@ -1833,12 +1824,11 @@ const file_api_tidemarkpb_purges_proto_rawDesc = "" +
 	"\fnext_request\x18\x02 \x01(\v2 .tidemark.v1.ScanVersionsRequestR\vnextRequest\"C\n" +
 	"\x0fGetFenceRequest\x120\n" +
 	"\n" +
-	"seal_spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"\x9c\x01\n" +
+	"seal_spans\x18\x01 \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"\x86\x01\n" +
 	"\vSealRequest\x12%\n" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12&\n" +
 	"\x02id\x18\x02 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12(\n" +
-	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\",\n" +
+	"\x05fence\x18\x03 \x01(\v2\x12.tidemark.v1.FenceR\x05fence\",\n" +
 	"\fSealResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\"9\n" +
 	"\x10ListSealsRequest\x12%\n" +

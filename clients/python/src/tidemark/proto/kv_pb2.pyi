@@ -151,16 +151,14 @@ class WriteRequest(_message.Message):
     def __init__(self, id: _Optional[_Union[RequestId, _Mapping]] = ..., lowest_unanswered_sequence: _Optional[int] = ..., mutations: _Optional[_Iterable[_Union[Mutation, _Mapping]]] = ..., range_deletes: _Optional[_Iterable[_Union[Span, _Mapping]]] = ..., cutoff: _Optional[int] = ..., precondition: _Optional[_Union[Precondition, _Mapping]] = ..., purge: _Optional[_Union[PurgeOptions, _Mapping]] = ..., home_position: _Optional[int] = ..., after_timestamp: _Optional[int] = ..., seal_change: _Optional[_Union[SealChange, _Mapping]] = ...) -> None: ...
 
 class SealChange(_message.Message):
-    __slots__ = ("span", "is_removal", "fence", "owner")
+    __slots__ = ("span", "is_removal", "fence")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     IS_REMOVAL_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
-    OWNER_FIELD_NUMBER: _ClassVar[int]
     span: Span
     is_removal: bool
     fence: int
-    owner: str
-    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ..., owner: _Optional[str] = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ..., is_removal: bool = ..., fence: _Optional[int] = ...) -> None: ...
 
 class PurgeOptions(_message.Message):
     __slots__ = ("name", "allow_large", "principal", "cutoff_timeout_nanoseconds", "requires_claim", "cutoff_argument", "seal", "fence", "claims_only")

@@ -222,16 +222,14 @@ class GetFenceRequest(_message.Message):
     def __init__(self, seal_spans: _Optional[_Iterable[_Union[_kv_pb2.Span, _Mapping]]] = ...) -> None: ...
 
 class SealRequest(_message.Message):
-    __slots__ = ("span", "id", "fence", "owner")
+    __slots__ = ("span", "id", "fence")
     SPAN_FIELD_NUMBER: _ClassVar[int]
     ID_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
-    OWNER_FIELD_NUMBER: _ClassVar[int]
     span: _kv_pb2.Span
     id: _kv_pb2.RequestId
     fence: _kv_pb2.Fence
-    owner: str
-    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ..., owner: _Optional[str] = ...) -> None: ...
+    def __init__(self, span: _Optional[_Union[_kv_pb2.Span, _Mapping]] = ..., id: _Optional[_Union[_kv_pb2.RequestId, _Mapping]] = ..., fence: _Optional[_Union[_kv_pb2.Fence, _Mapping]] = ...) -> None: ...
 
 class SealResponse(_message.Message):
     __slots__ = ("timestamp",)
