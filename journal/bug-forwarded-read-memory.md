@@ -10,8 +10,21 @@ peaks at 250 to 430 MiB, and with 1,000 multi-gets at 350 to 550 MiB. Memory is 
 
 **Fix.** That limit is about an eighth of `--memory`. The peak stayed at 485 MiB, so this alone is not enough.
 
-**What is left.** With 16 callers of gets, or 6 of multi-gets, the peaks were 201 and 239 MiB, and more reads succeeded. So a window should work: a first attempt
-returns only the size of a large result, and a second one reserves that memory. It changes the forwarding protocol, and was not tried.
+**What is left.** With 16 callers of gets, or 6 of multi-gets, the peaks were 201 and 239 MiB, and more reads succeeded. So a window on the forwarding node
+should work, but it must learn the size of a result without the leader reading it.
+
+**Failed attempt.** A forwarding node had one slot for each 32 MiB of the store's memory. An attempt without a slot accepted at most 64 KiB, the leader
+replaced a larger result by a refusal, and the read was then retried with a slot. On five nodes of 256 MiB, with one node forwarding for 8 s, on a loaded machine:
+
+| Load | Peak without it, MiB: forwarding node, highest other | With it | Successful reads without, with |
+|---|---|---|---|
+| 2,000 gets of 5 rows | 443, 253 | 248, 245 | 268, 1,191 |
+| 2,000 gets of 60 rows, which exceed the write buffers | 494, 265 | 728, 599 | 90, 118 |
+| 1,000 multi-gets of 3 rows | 511, 260 | 762, 1,315 | 3, 3 |
+
+Each figure is one run. Dropping the result on the worker instead of the loop did not help the multi-gets (1,415 and 1,085 MiB in two runs). A leader still reads or copies
+each row that it then drops, and presumably does so faster than the garbage is collected, because sending no longer slows it. No heap profile
+checked that. The attempt was not kept. The next one should pass the limit down to the table reader and the page builder, so that they stop before they allocate.
 
 **Tests.** `TestUnfinishedMultiGetsHoldAShareOfTheMemory`, and the expected failure `TestForwardedGetsReserveMemoryForTheirRows`.
 
