@@ -20,6 +20,8 @@ const (
 	// leaderQuerySweepCount is how many sweeps pass between an idle follower's checks of its leader.
 	leaderQuerySweepCount = 120
 	maxCheckpointCount    = 8
+	// maxErasureRewriteBytes bounds a log that is copied although a checkpoint covers it, because the loop reads it into memory.
+	maxErasureRewriteBytes = 64 << 20
 )
 
 type maintenanceState struct {
@@ -206,11 +208,16 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 	now, writtenBytes := store.options.Loop.GetMonotonicTime(), store.log.GetStats().WrittenBytes
 	mayRewrite := logBytes > store.options.Budgets.LogBytes && writtenBytes >= store.maintenance.nextRewriteBytes
 	// A rewritten value keeps the log old, so the age of its new segment separates two rewrites for erasure.
-	// Kept logs and nodes with kept files get none: an absent segment or manifest that returns must still join the log.
+	// Logs that continue no checkpoint and nodes with kept files get none: an absent segment or manifest that returns must still join the log.
 	isErasureDue := isOld && store.log.GetPinnedSegmentAge() >= store.getErasureSlack() && !store.hasKeptFiles()
 	rewriteGroup := func(group *raftlog.Group) {
 		group.Rewrite(shard.GetEntryWatermark)
 		store.maintenance.nextRewriteBytes = max(store.maintenance.nextRewriteBytes, writtenBytes) + 2*uint64(group.GetBytes())
+	}
+	rewriteSmallGroup := func(group *raftlog.Group) {
+		if group.GetBytes() <= min(store.options.Budgets.WriteBufferBytes, maxErasureRewriteBytes) {
+			rewriteGroup(group)
+		}
 	}
 	for _, pin := range pins {
 		pinning, _ := store.findReplica(pin.Key.ShardID)
@@ -218,10 +225,21 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 		case mayRewrite && local != nil && local.keptLog != nil && !local.isBusy:
 			local.keptLog.Truncate(local.keptLog.checkpoint.AppliedIndex)
 			rewriteGroup(local.keptLog.Group)
+		case isErasureDue && local != nil && local.keptLog != nil && !local.isBusy:
+			// It is not truncated, because the tables that cover its prefix are corrupt.
+			if kept := local.keptLog; kept.GetKey() == pin.Key && kept.GetTerm(kept.checkpoint.AppliedIndex) == kept.checkpoint.AppliedTerm {
+				rewriteSmallGroup(kept.Group)
+			}
 		case mayRewrite && local == nil && store.log.FindKeptGroup(pin.Key) != nil:
 			rewriteGroup(store.log.FindKeptGroup(pin.Key))
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
 		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
+			// The entries after the snapshot would otherwise keep those of other shards for as long as it takes.
+			if group := pinning.GetLogGroup(); isErasureDue && !waitsForFollowers {
+				if group.CommitAndTruncate(store.getLowestSnapshotIndex(pinning)); group.GetBaseIndex() < pin.LastIndex {
+					rewriteSmallGroup(group)
+				}
+			}
 		case pinning.GetCheckpointState().AppliedIndex < pin.LastIndex:
 			checkpointIndex, group := pinning.GetCheckpointState().AppliedIndex, pinning.GetLogGroup()
 			if commitIndex := pinning.GetCommitIndex(); pinning.GetState().AppliedIndex >= min(pin.LastIndex, commitIndex) && checkpointIndex < commitIndex {

@@ -51,6 +51,7 @@ type outgoingSnapshot struct {
 	follower       identity.ReplicaID
 	isStarted      bool
 	reader         *lsm.SnapshotReader
+	appliedIndex   uint64 // That of the reader's checkpoint, or lower.
 	unsentMetadata []byte
 	// unsentData is the rest of the reader's last chunk, which ends the snapshot if isReaderDone is set.
 	unsentData   []byte
@@ -88,6 +89,21 @@ func (store *Store) isLogNeededBySnapshot(leader *replica.Replica) bool {
 		slices.ContainsFunc(store.outgoing.transfers, func(transfer *outgoingSnapshot) bool { return transfer.leader == leader && transfer.reader != nil })
 }
 
+// getLowestSnapshotIndex returns an index that leader's checkpoint covers, and after which every follower of
+// isLogNeededBySnapshot continues. It is zero while one catches up.
+func (store *Store) getLowestSnapshotIndex(leader *replica.Replica) uint64 {
+	if store.options.Loop.GetMonotonicTime() < store.shardsByID[leader.GetShardID()].catchUpDeadline {
+		return 0
+	}
+	index := leader.GetCheckpointState().AppliedIndex
+	for _, transfer := range store.outgoing.transfers {
+		if transfer.leader == leader && transfer.reader != nil {
+			index = min(index, transfer.appliedIndex)
+		}
+	}
+	return index
+}
+
 // startSnapshots starts the queued transfers whose checkpoint has the current descriptor.
 func (store *Store) startSnapshots() {
 	outgoing := &store.outgoing
@@ -103,7 +119,7 @@ func (store *Store) startSnapshots() {
 		case outgoing.runningCount < cmp.Or(store.options.Budgets.SnapshotCount, maxRunningSnapshotCount):
 			outgoing.runningCount++
 			erasedThrough, openSnapshot := leader.GetMachine().GetTree().GetErasedThrough(), leader.GetSnapshotSource()
-			transfer.isStarted, transfer.reader = true, openSnapshot()
+			transfer.isStarted, transfer.appliedIndex, transfer.reader = true, leader.GetCheckpointState().AppliedIndex, openSnapshot()
 			transfer.chunk = &storepb.SnapshotChunk{
 				ShardId: uint64(leader.GetShardID()), TransferId: store.options.Random.Uint64(), ErasedThrough: uint64(erasedThrough),
 				IsFromLeader: leader.IsLeader(), SenderTerm: leader.GetStatus().Term,
