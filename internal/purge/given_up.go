@@ -38,9 +38,7 @@ func (named *namedWrite) checkReceipt(done func()) {
 		return
 	}
 	named.service.options.Coordinator.RefreshRoutes(receipt.Spans, func(failure *pb.Error) {
-		if failure != nil {
-			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"the purge named %q has run, but one of its shards cannot confirm that it is still applied: %s", named.name, failure.Message))
+		if named.respondIfUnconfirmed(failure) {
 			return
 		}
 		purge := &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp, RecoveryIds: receipt.RecoveryIds}
@@ -49,6 +47,37 @@ func (named *namedWrite) checkReceipt(done func()) {
 			named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
 		}
 		done()
+	})
+}
+
+// respondIfUnconfirmed is respondIfFailed for a failure to check a committed run.
+func (named *namedWrite) respondIfUnconfirmed(failure *pb.Error) bool {
+	return failure != nil && named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the purge named %q has run, but one of its shards cannot confirm that it is still applied: %s", named.name, failure.Message))
+}
+
+// answerFromClaim responds with result, the commit of the claim's request, unless a recovery may have given that up. Only a receipt
+// says which recoveries precede the commit, so it then calls readAgain once that must be published, and repeatRun if it is lost.
+func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, repeatRun func()) {
+	coordinator, id := named.service.options.Coordinator, named.claim.Id
+	purge := &pb.Purge{Spans: mergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
+	coordinator.RefreshRoutes(purge.Spans, func(failure *pb.Error) {
+		switch {
+		case named.respondIfUnconfirmed(failure):
+		case named.service.listRecoveredShards().findGivingUp(purge) == nil:
+			result.AlreadyRun = true
+			named.respondWithCommit(result, id)
+		case !isSameID(id, named.expiredID):
+			coordinator.WaitForReceipts(func(failure *pb.Error) {
+				if !named.respondIfUnconfirmed(failure) {
+					named.expiredID = id
+					readAgain()
+				}
+			})
+		case !named.respondIfFailed(named.checkRepetition()):
+			named.isGivenUp = true
+			repeatRun()
+		}
 	})
 }
 
@@ -64,5 +93,5 @@ func (named *namedWrite) checkRepetition() *pb.Error {
 		return nil
 	}
 	return newInvalidError("a recovery may have given up the purge named %q, wholly or in part. It had the cutoff %d, and a seal, puts, "+
-		"point deletes or a precondition, which a rerun never applies twice; check its keys, and repeat it under another name", named.name, named.receipt.Cutoff)
+		"point deletes or a precondition, which a rerun never applies twice; check its keys, and repeat it under another name", named.name, named.claim.Cutoff)
 }

@@ -33,7 +33,7 @@ type namedWrite struct {
 	cutoffFailure *pb.Error
 	respond       store.Responder
 	attemptCount  int
-	// expiredID is an expired ID whose receipt, if it had one, was published before the last read of the name.
+	// expiredID is an expired or committed ID whose receipt, if it had one, was published before the last read of the name.
 	expiredID *pb.RequestId
 	nameState
 }
@@ -141,15 +141,6 @@ func (named *namedWrite) answerFromName() bool {
 	return true
 }
 
-// answerFromClaim responds if result, that of the claim's request, is a commit. It reports whether it did.
-func (named *namedWrite) answerFromClaim(result *pb.Response) bool {
-	if result.GetWrite() != nil {
-		result.Write.AlreadyRun = true
-		named.respondWithCommit(result.Write, named.claim.Id)
-	}
-	return result.GetWrite() != nil
-}
-
 // respondWithCommit responds with the result of the earlier attempt or run id, unless that stored other values.
 func (named *namedWrite) respondWithCommit(result *pb.WriteResponse, id *pb.RequestId) {
 	coordinator := named.service.options.Coordinator
@@ -221,7 +212,9 @@ func (named *namedWrite) takeOverClaim() {
 	}
 	coordinator.CancelWrite(named.makeWrite(claim), func(result *pb.Response, failure *pb.Error) {
 		switch code := result.GetError().GetCode(); {
-		case respondIfUnknown(failure), named.answerFromClaim(result):
+		case respondIfUnknown(failure):
+		case result.GetWrite() != nil:
+			named.answerFromClaim(result.Write, named.runAttempt, named.inheritClaim)
 		case code == pb.ErrorCode_ERROR_CODE_ABORTED, isRecordedRefusal(code), isSameID(claim.Id, named.expiredID):
 			named.inheritClaim()
 		default: // The home shard has evicted the result, so only a receipt can tell.
@@ -319,8 +312,15 @@ func (named *namedWrite) previewRun(done func(*pb.CheckPurgeResponse)) {
 		case named.answerFromName():
 		case named.claim != nil:
 			named.service.options.Coordinator.FindResult(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
-				if (named.isClaimGivenUp() || !named.answerFromClaim(result)) && !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
-					done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
+				previewRerun := func() {
+					if !named.respondIfFailed(cmp.Or(failure, named.checkClaimedCutoff())) {
+						done(&pb.CheckPurgeResponse{Cutoff: named.getRerunCutoff(), IsInterrupted: true})
+					}
+				}
+				if result.GetWrite() == nil || named.isClaimGivenUp() {
+					previewRerun()
+				} else {
+					named.answerFromClaim(result.Write, func() { named.previewRun(done) }, previewRerun)
 				}
 			})
 		case !named.respondIfFailed(named.checkFirstRun()):

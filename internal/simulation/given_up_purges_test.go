@@ -143,3 +143,30 @@ func TestExpiryOfAGivenUpReceiptKeepsTheNameOfItsRerun(t *testing.T) {
 		}))
 	})
 }
+
+func TestRerunRepeatsAGivenUpPurgeWhoseReceiptIsLost(t *testing.T) {
+	runGivenUpPurgeScenario(t, func(scenario *scenario, gateway *machine, lostIndex, keptIndex int, giveUp func(func())) {
+		t, keyIndexes := scenario.t, []int{min(lostIndex, keptIndex), max(lostIndex, keptIndex)}
+		scenario.servePut(gateway, lostIndex)
+		var first *pb.WriteResponse
+		giveUp(func() { first = scenario.servePurge(gateway, scenario.makePurge("job", keyIndexes...)) })
+		for _, key := range []string{"purge/receipt/" + first.PurgeId + "/0000", "purge/name/job"} { // As a recovery of the directory can.
+			require.NotNil(t, scenario.getDirectoryRow(gateway, key))
+			_, err := scenario.serveDirectoryRequest(gateway, &pb.Request{Write: &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte(key), Delete: true}}}})
+			require.NoError(t, err)
+		}
+		scenario.servePut(gateway, keptIndex)
+		require.True(t, scenario.hasRow(gateway, lostIndex))
+		preview, failure := scenario.previewPurge(gateway, makeRerun(scenario, "job", keyIndexes...))
+		require.Nil(t, failure)
+		require.Empty(t, preview.EarlierPurgeId)
+		rerun := scenario.servePurge(gateway, scenario.makePurge("job", keyIndexes...))
+		require.False(t, rerun.AlreadyRun)
+		require.Equal(t, first.Cutoff, rerun.Cutoff)
+		// This can precede the publication of the new receipt.
+		require.Equal(t, rerun.PurgeId, scenario.servePurge(gateway, scenario.makePurge("job", keyIndexes...)).PurgeId)
+		require.False(t, scenario.hasRow(gateway, lostIndex))
+		require.True(t, scenario.hasRow(gateway, keptIndex))
+		require.Equal(t, pb.PurgeState_PURGE_STATE_COMMITTED, scenario.getPurgeState(gateway, rerun.PurgeId))
+	})
+}
