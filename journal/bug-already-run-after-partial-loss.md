@@ -12,6 +12,6 @@ After `recover` the rerun exited with 0, and the participant's rows stayed reada
 **Fix:** They compare that result with the lineage of each shard too. A result does not say which recoveries precede it, so if any may have given it up, the rerun waits until
 all receipts are published and reads the name again. If the receipt is still absent, the purge counts as given up: it is repeated with the first cutoff, or refused if it has a seal, puts, point deletes or a precondition.
 
-**Test:** `TestRerunRepeatsAGivenUpPurgeWhoseReceiptIsLost` in `internal/simulation` failed without the fix.
+**Test:** `TestRerunRepeatsAGivenUpPurgeWhoseReceiptIsLost` in `internal/simulation` failed without the fix. On ten processes, the tester's rerun now removes the rows.
 
 **Cost:** A rerun that precedes the receipt's publication needs the leader of each of its shards, as a later one does. If one of them was ever recovered, it needs those of all shards.
