@@ -29,5 +29,5 @@ On five processes, the tester's script now keeps none of the three tables. With 
 a shard lists no table, so that a restart still offers its readable rows.
 
 **Cost:** A start reads each suspect shard up to its first error; that time was not measured. If every replica of a shard is corrupt, a restart no longer
-serves its readable rows. The kept log delays the erasure of the node's log until the snapshot arrives. If the intact peers are behind the start of three kept logs, `recover` needs `accept-data-loss` first.
+serves its readable rows. The kept log can [delay erasure](bug-kept-log-delays-erasure.md) until the snapshot arrives. If the intact peers are behind the start of three kept logs, `recover` needs `accept-data-loss` first.
 `data-loss` and the snapshot's first chunk each have a new field.
