@@ -45,12 +45,18 @@ type Checker struct {
 	rangeDeletes []*rangeDelete
 	// uncertainRangeDeletes holds the writes with range deletes whose commit timestamp or cutoff is unknown.
 	uncertainRangeDeletes []*uncertainWrite
+	// absences holds the missing rows that several writes of unknown outcome could explain when they were read.
+	absences []*absence
+	// absenceByVersion indexes absences.
+	absenceByVersion map[versionID]*absence
 	// prunedTimestamp is the lowest timestamp at which the model is complete.
 	prunedTimestamp uint64
 }
 
 // New returns a checker for a store that holds no rows, or only rows marked PreexistingValue.
-func New(options Options) *Checker { return &Checker{options: options} }
+func New(options Options) *Checker {
+	return &Checker{options: options, absenceByVersion: map[versionID]*absence{}}
+}
 
 // Check checks a complete history.
 func Check(history History) Report {
@@ -63,7 +69,9 @@ func Check(history History) Report {
 	}
 	checker.checkObservedOrder(history)
 	checker.checkSeals(history)
-	return checker.Finish()
+	checker.Finish()
+	checker.checkFailedPreconditions(history)
+	return checker.report
 }
 
 // AddWrite records a completed call. The checker retains write and does not modify it.
@@ -109,6 +117,7 @@ func (checker *Checker) Finish() Report {
 	for len(checker.queuedWrites)+len(checker.queuedReads) > 0 {
 		checker.Advance(infiniteTime)
 	}
+	checker.checkAbsences()
 	for _, deletion := range checker.rangeDeletes {
 		checker.recordLateWriteWindow(deletion)
 	}

@@ -74,6 +74,10 @@ type Write struct {
 	SealsSpans, IsRefusedBySeal bool
 	// HasFence is that of a SealChange, for a purge with a seal.
 	HasFence bool
+	// HasFailedPrecondition marks a write that failed because Precondition's key had the version FoundTimestamp,
+	// or was absent if that is zero. Only Check uses them.
+	HasFailedPrecondition bool
+	FoundTimestamp        uint64
 }
 
 // Row is one row that a read returned.
@@ -133,7 +137,7 @@ const (
 	KindLateCutoff ViolationKind = "late_cutoff"
 	// KindMalformedScan is a scan whose rows are out of order, outside its span or above its limit.
 	KindMalformedScan ViolationKind = "malformed_scan"
-	// KindPrecondition is an acknowledged write whose precondition did not hold.
+	// KindPrecondition is an applied write whose precondition did not hold, or a failed precondition that the key does not justify.
 	KindPrecondition ViolationKind = "precondition"
 	// KindSeal is a put that committed under a seal, or a write that failed as sealed without one.
 	KindSeal ViolationKind = "seal"

@@ -122,16 +122,7 @@ func (checker *Checker) applyWrite(write *Write) {
 		checker.addUncertainWrite(write)
 	case OutcomeAcknowledged:
 		checker.commitWrite(write, write.Commit, write.EndTime)
-		if condition := write.Precondition; condition != nil {
-			read := &Read{
-				StartTime: write.StartTime, EndTime: write.EndTime, Span: NewKeySpan(condition.Key),
-				Timestamp: write.Commit - 1, isPrecondition: true,
-			}
-			if condition.Timestamp != 0 {
-				read.Rows = []Row{{Key: condition.Key, Timestamp: condition.Timestamp}}
-			}
-			checker.AddRead(read)
-		}
+		checker.queuePrecondition(write, write.Commit, write.EndTime)
 	}
 }
 

@@ -13,6 +13,7 @@ type observation struct {
 
 // checkObservedOrder requires that once a read has returned one put of a write, later calls are ordered
 // after all of that write. The model checks this only from the write's acknowledgement on.
+// Such a read also proves that the precondition of a write of unknown outcome held.
 func (checker *Checker) checkObservedOrder(history History) {
 	observations := map[Mutation]observation{}
 	for _, read := range history.Reads {
@@ -32,6 +33,9 @@ func (checker *Checker) checkObservedOrder(history History) {
 		}
 		if first.endTime == infiniteTime || write.Outcome == OutcomeAcknowledged && write.EndTime <= first.endTime {
 			continue
+		}
+		if write.Outcome == OutcomeUnknown {
+			checker.queuePrecondition(&write, first.commit, first.endTime)
 		}
 		for _, later := range history.Writes {
 			if later.Outcome == OutcomeAcknowledged && later.StartTime > first.endTime {

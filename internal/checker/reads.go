@@ -137,19 +137,19 @@ func (checker *Checker) compareRow(read *Read, key string, history *keyHistory, 
 	hasUncertainty := len(history.uncertain)+len(checker.uncertainRangeDeletes) > 0
 	switch {
 	case row == nil && !newest.isVisible(read.Timestamp):
-		if hasUncertainty && !checker.excludeUncertainPuts(key, history, newest, read.Timestamp) {
+		if hasUncertainty && !checker.excludeUncertainPuts(key, history, newest, read) {
 			return KindPartialWrite
 		}
 		return ""
 	case row == nil:
-		return checker.requireUncertainDelete(key, history, newest.timestamp, read.Timestamp)
+		return checker.requireUncertainDelete(key, history, newest.timestamp, read)
 	case newest.isVisible(read.Timestamp) && read.matchesVersion(row, newest):
 		if hasUncertainty && !checker.excludeUncertainChanges(key, history, row.Timestamp, read.Timestamp) {
 			return KindPartialWrite
 		}
 		return ""
-	case read.isPrecondition && len(history.uncertain) > 0:
-		return "" // Without a value, the timestamp may belong to any write of unknown outcome.
+	case read.isPrecondition && history.hasUncertainPutAt(row.Timestamp, read.EndTime):
+		return "" // Without a value, the timestamp may belong to that put of unknown outcome.
 	}
 	for index := range history.versions {
 		entry := &history.versions[index]

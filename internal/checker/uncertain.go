@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 )
 
 // maxSurvivors bounds the evidence kept about one unknown cutoff. Dropping evidence can only hide
@@ -35,6 +36,18 @@ type uncertainMutation struct {
 
 func (uncertain *uncertainWrite) canCommitIn(low, high uint64) bool {
 	return slices.ContainsFunc(uncertain.commits, func(commits interval) bool { return max(low, commits.low) <= min(high, commits.high) })
+}
+
+// canAffectRead reports whether read can have seen the write with a commit timestamp of at least minCommit.
+func (uncertain *uncertainWrite) canAffectRead(read *Read, minCommit uint64) bool {
+	return uncertain.write.StartTime <= read.EndTime && uncertain.canCommitIn(minCommit, read.Timestamp)
+}
+
+// hasUncertainPutAt reports whether a put of unknown outcome that was sent by endTime can have timestamp.
+func (history *keyHistory) hasUncertainPutAt(timestamp uint64, endTime time.Duration) bool {
+	return slices.ContainsFunc(history.uncertain, func(put uncertainMutation) bool {
+		return !put.IsDelete && put.write.StartTime <= endTime && put.canCommitIn(timestamp, timestamp)
+	})
 }
 
 // excludeCommits removes low to high, inclusive, and reports whether any possibility remains.
@@ -165,10 +178,11 @@ func (checker *Checker) excludeUncertainChanges(key string, history *keyHistory,
 }
 
 // excludeUncertainPuts records that key, whose newest known version is not visible, was absent at readTimestamp.
-func (checker *Checker) excludeUncertainPuts(key string, history *keyHistory, newest *version, readTimestamp uint64) bool {
+func (checker *Checker) excludeUncertainPuts(key string, history *keyHistory, newest *version, read *Read) bool {
 	if len(history.uncertain) == 0 {
 		return true
 	}
+	readTimestamp := read.Timestamp
 	// A put at or below removedTimestamp may have been deleted since.
 	var removedTimestamp uint64
 	if newest != nil {
@@ -180,53 +194,24 @@ func (checker *Checker) excludeUncertainPuts(key string, history *keyHistory, ne
 		}
 	}
 	for _, uncertain := range checker.uncertainRangeDeletes {
-		if uncertain.write.deletesRangeOver(key) && uncertain.canCommitIn(0, readTimestamp) {
+		if uncertain.write.deletesRangeOver(key) && uncertain.canAffectRead(read, 0) {
 			if uncertain.write.Cutoff == 0 {
 				return true
 			}
 			removedTimestamp = max(removedTimestamp, uncertain.write.Cutoff)
 		}
 	}
-	if slices.ContainsFunc(history.uncertain, func(mutation uncertainMutation) bool { return mutation.IsDelete }) {
+	canDelete := func(mutation uncertainMutation) bool {
+		return mutation.IsDelete && mutation.canAffectRead(read, removedTimestamp)
+	}
+	if slices.ContainsFunc(history.uncertain, canDelete) {
 		return true
 	}
 	isConsistent := true
 	for _, put := range history.uncertain {
-		isConsistent = put.excludeCommits(removedTimestamp+1, readTimestamp) && isConsistent
+		if !put.IsDelete {
+			isConsistent = put.excludeCommits(removedTimestamp+1, readTimestamp) && isConsistent
+		}
 	}
 	return isConsistent
-}
-
-// requireUncertainDelete records that key's put at timestamp was gone at readTimestamp, which only
-// a write of unknown outcome can explain. If several can, none is constrained.
-func (checker *Checker) requireUncertainDelete(key string, history *keyHistory, timestamp, readTimestamp uint64) ViolationKind {
-	type explanation struct {
-		*uncertainWrite
-		minCommit, minCutoff uint64
-	}
-	var explanations []explanation
-	for _, mutation := range history.uncertain {
-		if mutation.IsDelete {
-			explanations = append(explanations, explanation{mutation.uncertainWrite, timestamp, 0})
-		}
-	}
-	for _, uncertain := range checker.uncertainRangeDeletes {
-		if uncertain.write.deletesRangeOver(key) {
-			if earliest := uncertain.findEarliestRemoval(timestamp); earliest != infiniteTimestamp {
-				explanations = append(explanations, explanation{uncertain, earliest, timestamp})
-			}
-		}
-	}
-	if len(explanations) == 0 {
-		return KindLostRow
-	}
-	explanations = slices.DeleteFunc(explanations, func(option explanation) bool { return !option.canCommitIn(option.minCommit, readTimestamp) })
-	if len(explanations) == 0 {
-		return KindPartialWrite
-	}
-	if only := explanations[0]; len(explanations) == 1 {
-		only.requireCommitIn(only.minCommit, readTimestamp)
-		only.uncertainWrite.minCutoff = max(only.uncertainWrite.minCutoff, only.minCutoff)
-	}
-	return ""
 }

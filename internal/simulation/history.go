@@ -78,6 +78,9 @@ func (client *client) runWrite(write *pb.WriteRequest, source cutoffSource, done
 	history.activeCount++
 	finish := func(response *pb.Response) {
 		record.CutoffTime = cmp.Or(record.CutoffTime, cluster.getCutoffTime(write))
+		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED && write.Precondition.GetIfNotPurged() == nil {
+			record.HasFailedPrecondition, record.FoundTimestamp = true, response.Error.Timestamp
+		}
 		cluster.recordOutcome(record, response)
 		if response.Error == nil && write.Id != nil && cluster.isFaultPhase() && cluster.random.IntN(8) == 0 {
 			client.scheduleLateRetry(write, record.Commit)
