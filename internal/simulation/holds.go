@@ -25,12 +25,17 @@ type holdCall struct {
 	isDone  bool
 	// hold is set once the call is acknowledged.
 	hold *pb.Hold
-	// endTime is the earliest time at which the hold may end, or zero for never.
-	endTime time.Duration
+	// endTime is the earliest time at which the hold's duration may have elapsed, or zero for never.
+	endTime    time.Duration
+	isReleased bool
 }
 
-func (call *holdCall) isInForce(now time.Duration) bool {
-	return call.hold != nil && (call.endTime == 0 || now < call.endTime)
+// isHoldInForce reports whether call's hold must still exist. It may expire only once its duration has elapsed and
+// some wall clock has reached the expiration that it states.
+func (cluster *cluster) isHoldInForce(call *holdCall) bool {
+	maxWallTime := hlc.FromTime(cluster.world.GetWallTime().Add(cluster.observed.maxClockOffset))
+	return call.hold != nil && !call.isReleased &&
+		(call.endTime == 0 || cluster.getTime() < call.endTime || maxWallTime < hlc.Timestamp(call.hold.ExpirationTimestamp))
 }
 
 // callAnyNode starts a call on a random running node, and returns its process. It calls fail if no node
@@ -77,7 +82,7 @@ func (cluster *cluster) sendHold(request *pb.CreateHoldRequest, done func(*pb.Er
 func (cluster *cluster) releaseHold(name string, done func(*pb.Error)) {
 	for _, call := range cluster.observed.holds {
 		if call.name == name {
-			call.endTime = 1
+			call.isReleased = true
 		}
 	}
 	var once sync.Once
@@ -133,7 +138,7 @@ func (cluster *cluster) releaseHolds() {
 // checkHolds checks that no replica's GC threshold has passed a hold that is in force.
 func (cluster *cluster) checkHolds() {
 	for _, call := range cluster.observed.holds {
-		if !call.isInForce(cluster.getTime()) {
+		if !cluster.isHoldInForce(call) {
 			continue
 		}
 		for _, machine := range cluster.listRunning() {

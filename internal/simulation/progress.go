@@ -11,12 +11,14 @@ import (
 const servingTimeout = 10 * time.Second
 
 // requireServingShards runs while at most two nodes are faulty. It fails the run unless one call of a
-// routing client writes to each shard within servingTimeout.
+// routing client writes to each data shard, and some node to the directory shard, within servingTimeout.
 func (cluster *cluster) requireServingShards() {
 	client, pendingCount := cluster.newClient(true, servingTimeout), 0
 	client.backoffFactor = 1
 	for _, shard := range cluster.listShards() {
 		if shard.descriptor.GetShardID() == identity.DirectoryShardID {
+			pendingCount++
+			cluster.requireDirectoryWrite(func() { pendingCount-- })
 			continue
 		}
 		for index := range cluster.keyCount {
@@ -35,4 +37,33 @@ func (cluster *cluster) requireServingShards() {
 		}
 	}
 	cluster.runUntil(func() bool { return pendingCount == 0 }, progressTimeout)
+}
+
+// requireDirectoryWrite fails the run unless the directory shard commits a write within servingTimeout, and otherwise
+// calls done. No client can address that shard, so every running node repeats a delete of an unused key.
+func (cluster *cluster) requireDirectoryWrite(done func()) {
+	isCommitted := false
+	timer := cluster.world.Schedule(servingTimeout, func() {
+		cluster.reportFailure("the directory shard has three healthy voters, but served no write within %v\n%s",
+			servingTimeout, cluster.describeReplicas())
+	})
+	for _, gateway := range cluster.listRunning() {
+		process, coordinator := gateway.process, gateway.node.Coordinator
+		var sendWrite func()
+		sendWrite = func() {
+			write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: []byte("unused"), Delete: true}}}
+			coordinator.ServeDirectory(&pb.Request{Write: write}, func(response *pb.Response) {
+				switch {
+				case isCommitted:
+				case response.Error != nil:
+					cluster.world.Schedule(100*time.Millisecond, func() { process.Post(sendWrite) })
+				default:
+					isCommitted = true
+					timer.Cancel()
+					done()
+				}
+			})
+		}
+		process.Post(sendWrite)
+	}
 }
