@@ -10,7 +10,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 var usesLargeBounds = flag.Bool("large-bounds", false, "search the bounds that take minutes")
@@ -220,4 +223,12 @@ func TestEitherRuleProtectsTheChildOfAMovedDirectory(t *testing.T) {
 			require.Empty(t, runSearch(t, smallBounds["move-before-split"], removedRule).violation)
 		})
 	}
+}
+
+// Without admissions, no replica rejoins a running leader. The search has no invariant of liveness that would report it.
+func TestKnownBugSearchMissesAReplicaThatNeverRejoins(t *testing.T) {
+	limits := bounds{voterCount: 3, maxTerm: 2, budget: budget{campaigns: 1, rejoins: 1, rollbacks: 1}}
+	result := runSearch(t, limits, admissionsAreSent)
+	require.Less(t, len(result.visited), len(runSearch(t, limits, 0).visited))
+	assert.NotEmpty(knownbug.ExpectFailure(t, "rejoin-check-bounds"), result.violation)
 }

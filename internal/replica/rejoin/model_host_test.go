@@ -32,6 +32,7 @@ const (
 	skippedKeysAreUsedOnce
 	onlyLoggedSplitsProveChildren
 	jointEndNeedsCommit
+	admissionsAreSent
 )
 
 func (model *model) lacksRule(removed rule) bool { return model.removedRules&removed != 0 }
@@ -131,6 +132,9 @@ func (host host) stepMachine(event Event) (unsent Send) {
 }
 
 func (host host) sendAdmission(action Send) {
+	if host.model.lacksRule(admissionsAreSent) {
+		return
+	}
 	// The model's timestamps leap at each term, so the one after the highest is that of the next entry.
 	admission, first := action.Message.(Admission), host.last
 	for first.parent != nil && first.parent.getOwnTimestamp() >= admission.Timestamp {
