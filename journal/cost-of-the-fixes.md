@@ -1,7 +1,7 @@
 # What the bug fixes cost together
 
 Each bug's entry names its own cost in formats, round trips and availability. Their speed was measured only together: commit `128b67c`
-against `390448a`, which has nearly all of them, alternately on an otherwise idle virtual machine with 32 AMD EPYC cores.
+against `c05eedb`, which has nearly all of them, alternately on an otherwise idle virtual machine with 32 AMD EPYC cores.
 
 ```sh
 go run ./benchmarks/measure POINT --servers EXECUTABLE
@@ -9,19 +9,21 @@ go run ./benchmarks/measure POINT --servers EXECUTABLE
 
 The cells hold the three runs in order. No run had an error or a violation.
 
-| Point | Measure | `128b67c` | `390448a` |
+| Point | Measure | `128b67c` | `c05eedb` |
 |---|---|---|---|
-| `light` | Rows/s per core | 8,985; 9,895; 10,230 | 9,228; 9,866; 8,686 |
-| | Write p99, ms | 13.0; 12.9; 13.0 | 13.2; 13.0; 14.7 |
-| `callers` | Rows/s | 14,584; 14,795; 14,837 | 14,761; 14,696; 14,790 |
-| | Write p99, ms | 5.1; 4.9; 4.9 | 5.0; 5.0; 6.1 |
-| `saturated` | Rows/s per core | 21,554; 26,243; 27,653 | 25,739; 25,979; 27,391 |
-| | Rows/s | 112,999; 108,806; 110,668 | 106,194; 106,477; 113,194 |
-| | Write p99, ms | 37.9; 24.6; 23.7 | 23.4; 24.7; 25.7 |
+| `light` | Rows/s per core | 8,822; 9,326; 9,284 | 9,429; 9,827; 9,573 |
+| | Write p99, ms | 13.3; 13.1; 13.1 | 12.8; 13.1; 13.1 |
+| `callers` | Rows/s | 14,210; 14,809; 12,131 | 14,166; 14,806; 14,495 |
+| | Write p99, ms | 5.2; 4.9; 7.7 | 5.2; 4.8; 5.2 |
+| `saturated` | Rows/s per core | 20,551; 27,662; 25,571 | 26,422; 25,998; 25,998 |
+| | Rows/s | 95,501; 110,583; 105,114 | 105,059; 105,630; 106,634 |
+| | Write p99, ms | 37.9; 23.4; 26.8 | 23.7; 25.2; 26.0 |
 
-The ranges overlap. The median throughput at saturation is 3.8% lower, and the median rows per core at light load 6.7% lower. In the third
-run of the newer commit, the virtual CPUs waited 12 s for their host, against 1 to 3 s in the others.
+The virtual CPUs waited 47, 2 and 40 s for their host in the older commit's runs, and 9, 7 and 2 s in the newer one's, so the medians favor the newer.
+Against the older commit's one undisturbed run, saturated throughput is 4 to 5% lower. An earlier comparison with `390448a` found a median 3.8% lower
+there, and 6.7% fewer rows per core at light load, which these runs do not repeat.
 
 These points use the Go client's stream. Unary gRPC, changes of holds and seals, imports, splits and snapshots were not measured.
+[Writes that all cross shards](bug-tie-lost-update.md) cost more.
 
 The first attempt measured nothing: the new refusal of [repeated flags](bug-known-flag-handling.md) had broken the measurement tool.

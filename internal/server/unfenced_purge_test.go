@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -27,15 +26,19 @@ func TestUnfencedPurgeIsDroppedOnceItsStreamHasEnded(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] { // Without a quorum, the first node cannot fix a fence.
 		require.NoError(t, node.Kill())
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	stream, err := service.Stream(ctx)
+	stream, err := service.Stream(t.Context())
 	require.NoError(t, err)
 	requests := []*pb.Request{{Tag: 1, Write: makeUnfencedPurge(abandoned)}, {Tag: 2, GetRoute: &pb.GetRouteRequest{}}}
 	require.NoError(t, stream.Send(&pb.RequestBatch{Requests: requests}))
 	_, err = stream.Recv() // The node has started the purge.
 	require.NoError(t, err)
-	cancel()
+	// The node ends the stream at a malformed message. After a cancellation, the test could not know when the node has noticed.
+	malformed := &pb.RequestBatch{}
+	malformed.ProtoReflect().SetUnknown([]byte{0xff})
+	require.NoError(t, stream.Send(malformed))
+	for err == nil {
+		_, err = stream.Recv()
+	}
 	require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes[1:]...))
 
 	stream, err = service.Stream(t.Context())
