@@ -35,3 +35,30 @@ func TestOnlyALaterNodeReplacesADestroyedDiskThatHasReported(t *testing.T) {
 	registerAtItsAddress("after")
 	cluster.waitUntil("the disk counts as erased", 10*time.Second, isErased)
 }
+
+func TestFiveVotersRemainAfterAnAddressWasReused(t *testing.T) {
+	cluster := newTestCluster(t, 4, directory.Tuning{})
+	via, moved := cluster.nodes[0], cluster.nodes[3]
+	formerAddress := moved.address
+	// Node 5 registers at the address of node 4, and the two exchange their addresses.
+	cluster.killNodes(moved)
+	registration, failure := await(cluster, via, func(done func(*directory.Registration, *pb.Error)) {
+		via.Directory.Register("token-4", formerAddress, getZone(4), directory.CurrentVersion, done)
+	})
+	require.Nil(t, failure)
+	cluster.createNode(nil, registration.Seed)
+	lost := cluster.nodes[4]
+	moved.address, lost.address = lost.address, formerAddress
+	cluster.restartNodes(lost, moved)
+	cluster.waitUntil("five voters run", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
+
+	cluster.killNodes(lost)
+	moved.address = formerAddress
+	cluster.restartNodes(moved)
+	cluster.world.RunFor(30 * time.Second)
+	require.Nil(t, cluster.setNodeState(lost.id, pb.NodeState_NODE_STATE_DESTROYED))
+	cluster.world.RunFor(time.Minute)
+	for _, descriptor := range cluster.listDescriptors() {
+		require.Len(t, descriptor.Replicas, 5)
+	}
+}

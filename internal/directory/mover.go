@@ -93,7 +93,6 @@ func (mover *mover) makeTopology() *placement.Topology {
 		isMember[node] = true
 	}
 	nodes := make([]placement.Node, len(mover.catalog.nodeIDs))
-	isEarlierAddress := map[string]bool{}
 	for index, id := range mover.catalog.nodeIDs {
 		record, summary := mover.catalog.getNode(id), mover.getSummary(id)
 		nodes[index] = placement.Node{
@@ -102,9 +101,6 @@ func (mover *mover) makeTopology() *placement.Topology {
 			IsFull:    summary.GetIsDiskFull(), SpareBytes: summary.GetDiskSpareBytes(),
 		}
 		nodes[index].IsDestroyed = record.State == pb.NodeState_NODE_STATE_DESTROYED
-		// Addresses can change, so neither the flag nor a shared address proves by itself that the two never ran together.
-		nodes[index].IsSuccessor = record.IsSuccessor && isEarlierAddress[record.Address]
-		isEarlierAddress[record.Address] = true
 		if mover.nodes[id].addressCheck.failure != "" || summary.GetHasStalledCopy() { // Like a full node, it keeps its replicas and receives none.
 			nodes[index].IsFull = true
 		}

@@ -1,8 +1,6 @@
 package directory
 
 import (
-	"slices"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -26,9 +24,6 @@ func (service *service) registerNode(transaction *transaction, request *director
 		service.nodesByToken[request.Token] = id
 		transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{
 			Id: uint32(id), Token: request.Token, Address: request.Address, Zone: request.Zone, MaxVersion: request.MaxVersion,
-			IsSuccessor: slices.ContainsFunc(service.catalog.nodeIDs, func(earlier identity.NodeID) bool {
-				return service.catalog.getNode(earlier).Address == request.Address
-			}),
 		}})
 	}
 	return &directorypb.ServiceResponse{NodeId: uint32(id)}

@@ -22,8 +22,6 @@ type Node struct {
 	IsLeaving bool
 	// IsDestroyed is true if its disk was declared destroyed.
 	IsDestroyed bool
-	// IsSuccessor is true if it has taken over the address of an earlier node, so it has not enlarged the cluster.
-	IsSuccessor bool
 	// IsFull is true if its disk has no room for more replicas.
 	IsFull bool
 	// SpareBytes is the free space above its reserve, or zero if unknown.
@@ -116,8 +114,6 @@ type Topology struct {
 	nodesByID []Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
-	// maxClusterSize is at least the number of nodes that ever ran together.
-	maxClusterSize int
 	// zoneLimit is the most replicas of one shard in one zone: 2, unless the zones are too few or too small.
 	zoneLimit int
 }
@@ -131,9 +127,6 @@ func NewTopology(nodes []Node) *Topology {
 	zoneSizes := map[string]int{}
 	for _, node := range nodes {
 		topology.nodesByID[node.ID] = node
-		if !node.IsSuccessor {
-			topology.maxClusterSize++
-		}
 		if !node.IsLeaving {
 			topology.memberCount++
 			zoneSizes[node.Zone]++
@@ -192,11 +185,10 @@ func (topology *Topology) HasSpace(voters, target Copyset, byteCount uint64) boo
 	})
 }
 
-// findSurplusVoter returns a destroyed voter that no node is left to replace, or zero. Three voters remain. A cluster that
-// may have had five nodes keeps five voters, and so its quorum of three, while it waits for a new node.
+// findSurplusVoter returns the destroyed one of four voters if no node is left to replace it, or zero. Five voters
+// remain five, so that they keep their quorum of three while they wait for a new node.
 func (topology *Topology) findSurplusVoter(voters Copyset) identity.NodeID {
-	const minVoterCount = 3
-	if len(voters) <= max(minVoterCount, topology.getCopysetSize()) || min(len(voters), topology.maxClusterSize) >= ReplicationFactor {
+	if len(voters) != ReplicationFactor-1 || len(voters) <= topology.getCopysetSize() {
 		return 0
 	}
 	for _, voter := range voters {

@@ -13,6 +13,5 @@ func TestFiveVotersNeverBecomeFour(t *testing.T) {
 		node := &cluster.nodes[index]
 		node.IsLive, node.IsLeaving, node.IsDestroyed = false, true, true
 	}
-	cluster.nodes[5].IsSuccessor = true
 	require.Zero(t, cluster.getTopology().findSurplusVoter(Copyset{1, 2, 3, 5, 6}))
 }

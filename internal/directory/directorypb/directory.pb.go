@@ -174,9 +174,7 @@ type NodeRecord struct {
 	// The time of an active node's last report, while it is unreachable. The repair delay counts from it.
 	UnreachableTimestamp uint64 `protobuf:"fixed64,60,opt,name=unreachable_timestamp,json=unreachableTimestamp,proto3" json:"unreachable_timestamp,omitempty"`
 	// Unset once the period has ended.
-	Faults *FaultPeriod `protobuf:"bytes,61,opt,name=faults,proto3" json:"faults,omitempty"`
-	// The node registered at the address of an earlier one, as after the replacement of a disk.
-	IsSuccessor   bool `protobuf:"varint,70,opt,name=is_successor,json=isSuccessor,proto3" json:"is_successor,omitempty"`
+	Faults        *FaultPeriod `protobuf:"bytes,61,opt,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +291,6 @@ func (x *NodeRecord) GetFaults() *FaultPeriod {
 		return x.Faults
 	}
 	return nil
-}
-
-func (x *NodeRecord) GetIsSuccessor() bool {
-	if x != nil {
-		return x.IsSuccessor
-	}
-	return false
 }
 
 // FaultPeriod is a series of reports in which an active node was degraded or newly restarted.
@@ -2912,7 +2903,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"\xb2\x04\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"\x8f\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -2927,8 +2918,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tretention\x18\t \x01(\v2%.tidemark.directory.v1.RetentionFlagsR\tretention\x125\n" +
 	"\x17regression_next_node_id\x182 \x01(\rR\x14regressionNextNodeId\x123\n" +
 	"\x15unreachable_timestamp\x18< \x01(\x06R\x14unreachableTimestamp\x12:\n" +
-	"\x06faults\x18= \x01(\v2\".tidemark.directory.v1.FaultPeriodR\x06faults\x12!\n" +
-	"\fis_successor\x18F \x01(\bR\visSuccessor\"\x82\x01\n" +
+	"\x06faults\x18= \x01(\v2\".tidemark.directory.v1.FaultPeriodR\x06faults\"\x82\x01\n" +
 	"\vFaultPeriod\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x06R\x0efirstTimestamp\x12%\n" +
 	"\x0elast_timestamp\x18\x02 \x01(\x06R\rlastTimestamp\x12#\n" +
