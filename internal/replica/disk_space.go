@@ -13,7 +13,7 @@ type DiskState struct {
 	RefusesPuts, RefusesPointDeletes bool
 	// RefusesWrites applies to the shards that have no quorum without such nodes, and includes range deletes.
 	RefusesWrites bool
-	// RefusesEntries makes the node's followers fall behind, and its leaders hand over.
+	// RefusesEntries makes the node's followers fall behind, and its leaders hand over and log no entry for a read.
 	RefusesEntries bool
 }
 
@@ -86,6 +86,7 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 
 // transferToNodeWithSpace hands the leadership to a follower that accepts writes and does not lag, once a quorum
 // has newly reported space. A successor confirms no read until a quorum has logged its first entry.
+// A leader that logs into the space for its next start does not wait for that quorum: only a follower can refuse entries.
 func (leadership *leadership) transferToNodeWithSpace() {
 	replica := leadership.replica
 	if now := replica.host.Loop.GetMonotonicTime(); now >= leadership.nextSpaceQueryTime {
@@ -96,7 +97,7 @@ func (leadership *leadership) transferToNodeWithSpace() {
 		}
 	}
 	replica.requestTick()
-	if !leadership.hasQuorumWithSpace(true) {
+	if !leadership.hasUsedStartReserve && !leadership.hasQuorumWithSpace(true) {
 		return
 	}
 	for _, follower := range leadership.followers {

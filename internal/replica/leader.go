@@ -53,6 +53,8 @@ type leadership struct {
 	nextTransferTime time.Duration
 	// nextSpaceQueryTime is when the followers' diskFlags become too old for a transfer.
 	nextSpaceQueryTime time.Duration
+	// hasUsedStartReserve is whether the last entry was proposed during DiskState.RefusesEntries.
+	hasUsedStartReserve bool
 	// firstSuccessor is the key of this replica in Host.leadersBySuccessor, unless it is zero.
 	firstSuccessor identity.NodeID
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.

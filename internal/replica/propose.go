@@ -244,6 +244,7 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
+	replica.leadership.hasUsedStartReserve = replica.host.refusesEntries
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

@@ -150,7 +150,7 @@ func (queue *readQueue) advanceRead(read *read) {
 	case !queue.isReadable(read):
 		queue.waiting = append(queue.waiting, read)
 		if read.timestamp > max(replica.state.HighestTimestamp, queue.requestedTimestamp) {
-			queue.requestTimestamp(read.timestamp)
+			queue.requestReadTimestamp(read.timestamp)
 		} else if replica.leadership == nil && len(queue.waiting) == 1 {
 			queue.repeatTimestampRequest()
 		}
@@ -203,6 +203,14 @@ func (queue *readQueue) tickReads(now time.Duration) {
 	queue.replica.requestTick()
 }
 
+// requestReadTimestamp is requestTimestamp, except on a leader whose disk has only the space for its
+// next start. Waiting reads repeat the request at each tick.
+func (queue *readQueue) requestReadTimestamp(timestamp hlc.Timestamp) {
+	if queue.replica.leadership == nil || !queue.replica.host.refusesEntries {
+		queue.requestTimestamp(timestamp)
+	}
+}
+
 // requestTimestamp makes the leader commit an entry at or above timestamp, and say so at once.
 func (queue *readQueue) requestTimestamp(timestamp hlc.Timestamp) {
 	replica := queue.replica
@@ -227,7 +235,7 @@ func (queue *readQueue) repeatTimestampRequest() {
 	}
 	if timestamp != 0 {
 		queue.requestedTimestamp = 0
-		queue.requestTimestamp(timestamp)
+		queue.requestReadTimestamp(timestamp)
 	}
 }
 
@@ -238,6 +246,6 @@ func (queue *readQueue) handleTimestampRequest(message *Message) {
 		return
 	}
 	replica.leadership.isUrgent = true
-	queue.requestTimestamp(message.Timestamp)
+	queue.requestReadTimestamp(message.Timestamp)
 	replica.leadership.sendHeartbeat(message.From)
 }

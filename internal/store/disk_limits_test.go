@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -14,6 +15,9 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
+	"github.com/wilvane/tidemark/internal/shard"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // fillDisk leaves freeBytes of a 64 MiB disk, as another program might.
@@ -223,4 +227,85 @@ func TestRemovalWaitsForDiskSpace(t *testing.T) {
 	require.Zero(t, full.store.stats.RemovedReplicas)
 	require.NoError(t, full.fileSystem.Remove("/data/filler"))
 	cluster.waitUntil("the removal", 2*time.Second, func() bool { return full.store.stats.RemovedReplicas == 1 })
+}
+
+// proposeGCAdvance proposes a command that no disk state refuses.
+func (node *testNode) proposeGCAdvance() {
+	command := &shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{}}}
+	node.process.Post(func() { node.store.Propose(testShardID, command, func(shard.Result) {}) })
+}
+
+func TestShardWithoutAQuorumWithSpaceServesGetsAfterACommand(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.restartWithHistory(time.Hour)
+	cluster.put("key", "value")
+	cluster.world.RunFor(5 * time.Second)
+	leader := cluster.waitForLeader()
+	for _, node := range append(cluster.listFollowers()[:2], leader) {
+		cluster.fillDisk(node, 100<<10)
+	}
+	cluster.world.RunFor(time.Second)
+	require.Equal(t, "value", cluster.get("key"))
+	leader.proposeGCAdvance()
+	cluster.world.RunFor(5 * time.Second)
+	response := cluster.sendRequest(cluster.waitForLeader(), makeGet("key", 0), 5*time.Second)
+	assert.NotNil(knownbug.ExpectFailure(t, "full-disk-handover"), response.GetGet())
+}
+
+func TestFullLeaderKeepsTheSpaceForItsNextStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		fullCount, stoppedCount int
+		proposesCommands        bool
+	}{
+		"reads, two full followers":       {fullCount: 2},
+		"reads, four full followers":      {fullCount: 4},
+		"reads, two stopped followers":    {stoppedCount: 2},
+		"commands, two full followers":    {fullCount: 2, proposesCommands: true},
+		"commands, four full followers":   {fullCount: 4, proposesCommands: true},
+		"commands, two stopped followers": {stoppedCount: 2, proposesCommands: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const freeBytes = 100 << 10
+			cluster := startTestCluster(t, 5)
+			cluster.restartWithHistory(time.Hour)
+			cluster.put("key", "value")
+			cluster.world.RunFor(5 * time.Second)
+			leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+			for _, node := range followers[:test.stoppedCount] {
+				node.kill()
+			}
+			for _, node := range followers[:test.fullCount] {
+				cluster.fillDisk(node, freeBytes)
+			}
+			cluster.world.RunFor(3 * time.Second)
+			cluster.fillDisk(leader, freeBytes)
+			cluster.world.RunFor(time.Second)
+			makeCurrentGet := func() *pb.Request { return makeGet("key", uint64(leader.store.options.Clock.GetPhysicalTime())) }
+			for range 1000 {
+				if test.proposesCommands {
+					leader.proposeGCAdvance()
+				} else {
+					cluster.sendRequest(leader, makeCurrentGet(), 10*time.Millisecond)
+				}
+				cluster.world.RunFor(100 * time.Millisecond)
+			}
+			usage, err := leader.fileSystem.GetDiskUsage("/data")
+			require.NoError(t, err)
+			const minFreeBytes uint64 = freeBytes * 3 / 4
+			if test.proposesCommands && test.fullCount == len(followers) {
+				assert.Greater(knownbug.ExpectFailure(t, "full-leader-cannot-restart"), usage.AvailableBytes, minFreeBytes)
+				return
+			}
+			require.Greater(t, usage.AvailableBytes, minFreeBytes)
+			if !test.proposesCommands {
+				require.NotNil(t, cluster.sendRequest(leader, makeGet("key", 0), time.Second).GetGet())
+			}
+			leader.kill()
+			cluster.startNode(leader)
+			for _, node := range append(followers[:test.fullCount], leader) {
+				require.NoError(t, node.fileSystem.Remove("/data/filler"))
+			}
+			require.NotNil(t, cluster.sendToLeader(makeCurrentGet()).GetGet())
+		})
+	}
 }
