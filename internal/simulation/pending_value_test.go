@@ -1,0 +1,44 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// The home shard loses its quorum between the Decide and the Finish of a cross-shard write, which is acknowledged.
+func TestAcknowledgedWriteWithoutItsHomeShardKeepsNoPurgedValue(t *testing.T) {
+	t.Parallel()
+	scenario := startWithNewLeaders(t)
+	put := scenario.makePut(9)
+	isDecided := false
+	scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+		isDecided = isDecided || request.Command.GetOrder() != nil
+		return false
+	})
+	gateway := scenario.machines[4]
+	var response *pb.Response
+	write := &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: makeKey(1)}, put.Mutations[0]}, HomePosition: 1}
+	gateway.process.Post(func() { gateway.node.Serve(&pb.Request{Write: write}, func(result *pb.Response) { response = result }) })
+	require.True(t, scenario.runUntil(func() bool { return isDecided }, time.Second))
+	scenario.dropShardMessages(firstShard)
+	require.True(t, scenario.runUntil(func() bool { return response != nil }, time.Second))
+	require.Nil(t, response.Error)
+	scenario.runFor(time.Second)
+	require.Empty(t, scenario.machines[2].findReplica(firstShard+1).GetState().Prepared)
+	require.Len(t, scenario.machines[1].findReplica(firstShard).GetState().Pending, 1)
+
+	receipt := scenario.purgeKeys(9, 10)
+	scenario.runFor(scenario.erasureDeadline)
+	require.NotEqual(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
+	assert.Zero(knownbug.ExpectFailure(t, "acknowledged-value-stays"), scenario.countNodesWithValue(put))
+	scenario.world.SetFilter(nil)
+	scenario.requireErasure(receipt)
+	assert.Zero(t, scenario.countNodesWithValue(put))
+}
