@@ -134,43 +134,50 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | Bug | State |
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
-| [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | open |
+| [A home shard without a quorum keeps the purged values of an acknowledged write](bug-acknowledged-value-stays.md) | open |
+| [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
-| [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | open |
+| [Disks from when a cluster had one or two nodes serve again after it has grown](bug-former-sole-voter-serves.md) | open |
+| [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | open |
+| [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | open |
+| [An import restores the rows of a purge that is resolved below the read threshold](bug-import-late-purge.md) | open |
+| [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
-| [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
-| [A shard without a quorum delays the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | open |
-| [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | open |
-| [A restart between the snapshots of a parent and its child makes the child Unproven](bug-restart-between-split-snapshots.md) | open |
-| [Erasure waits while several links are cut and no voter reaches all replicas](bug-several-cut-links.md) | open |
-| [Replicas that share a corrupt table are not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | open |
-| [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
-| [A replica cannot be moved or rebuilt from a leader whose disk is completely full](bug-snapshot-needs-disk-space.md) | open |
+| [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
+| [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
+| [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
+| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
+| [A full leader hands over although no quorum has space, and latest reads stop](bug-full-disk-handover.md) | partly fixed |
+| [A full leader spends the space for its next start, and then cannot start](bug-full-leader-cannot-restart.md) | partly fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
+| [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
+| [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
-| [Without the directory, a restarted voter refused the child of a split that it had missed](bug-missed-child-directory.md) | partly fixed |
+| [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
+| [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
+| [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
@@ -181,11 +188,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | unfixable |
 | [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | unfixable |
+| [Removing a purge's temporary seal unseals a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | unfixable |
 | [A receipt stays erased while a restored disk that never reported holds the rows](bug-unreported-restored-disk.md) | unfixable |
 | [An abandoned purge with a seal removed the rows written since](bug-abandoned-sealed-purge.md) | fixed |
 | [A named purge that was refused after an abort kept its name and cutoff](bug-aborted-purge-keeps-name.md) | fixed |
 | [A file that was absent for one start erased the intact log](bug-absent-file-erases-log.md) | fixed |
 | [An advertised address kept a trailing carriage return](bug-advertise-whitespace.md) | fixed |
+| [After `recover`, the rerun of a half-lost purge answered "Already run" if its receipt was lost too](bug-already-run-after-partial-loss.md) | fixed |
 | [No alert preceded the expiry of an authority](bug-authority-expiry-metric.md) | fixed |
 | [A blocked standard error stopped the node](bug-blocked-standard-error.md) | fixed |
 | [A hold or administration call took effect after its caller's revocation](bug-call-after-revocation.md) | fixed |
@@ -193,6 +202,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Reads that reached their deadline leaked the response budget](bug-cancelled-read-leak.md) | fixed |
 | [The default `--memory` ignored `memory.high`](bug-cgroup-memory-high.md) | fixed |
 | [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
+| [A node that returned after a recovery stopped at the next split](bug-child-overlaps-widening-parent.md) | fixed |
 | [One recovery gave up a split and also recovered its child](bug-child-survives-given-up-split.md) | fixed |
 | [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
 | [After a `recover`, Go clients could freeze a shard's route](bug-client-stuck-after-recover.md) | fixed |
@@ -216,7 +226,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A refused change of seals or holds had been applied](bug-denied-seal-applied.md) | fixed |
 | [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
 | [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
-| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
 | [A volume that was detached from a running node cost it its log](bug-detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
 | [`node drain` and `status` count a voter whose disk takes no log entries](bug-drain-counts-full-disk.md) | fixed |
@@ -224,7 +233,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An empty `value_hex` replaced a line's value by nothing](bug-empty-hex-drops-value.md) | fixed |
 | [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
 | [A node with two empty volumes recorded no loss](bug-empty-volumes-undetected.md) | fixed |
+| [One kill in the election that raises an epoch left nodes unready, or a shard unavailable](bug-epoch-election-kill.md) | fixed |
 | [One wrong clock let an earlier recovery replace a later one](bug-epoch-wrong-clock.md) | fixed |
+| [A lookup that overlapped a receipt's expiry reported a later time of erasure](bug-erased-time-at-expiry.md) | fixed |
 | [The time of erasure ignores a restored disk](bug-erased-timestamp-restored.md) | fixed |
 | [A damaged table removes the erasure lag, and ends its alert](bug-erasure-alert-absent.md) | fixed |
 | [The time of erasure moves past the deadline after an outage](bug-erasure-time-regression.md) | fixed |
@@ -237,8 +248,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A simulated fault outlasted the end of the faults](bug-extension-outlasts-faults.md) | fixed |
 | [Three wrong clocks of a large cluster set a restarted node's time](bug-first-clocks-of-large-cluster.md) | fixed |
 | [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
+| [Five voters became four after an address was reused](bug-five-voters-shrink.md) | fixed |
 | [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
+| [The simulation expected a former sole voter to start on an old disk by itself](bug-former-sole-voter-restored.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
 | [A node could not start if its manifest was larger than its free space](bug-full-disk-manifest-restart.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
@@ -264,7 +277,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The recipe for a consistent export could read the past](bug-idle-read-timestamp.md) | fixed |
 | [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
 | [An import's error for a bad line omitted the rows that a seal had refused](bug-import-bad-line-hides-seal.md) | fixed |
-| [An import kept the rows of a purge whose cutoff preceded the export](bug-import-early-cutoff-survives.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |
@@ -276,7 +288,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
 | [An import offered to skip rows that a seal had refused](bug-import-skip-rows-hides-sealed.md) | fixed |
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
-| [Two overlapping imports kept each other's purged rows](bug-import-two-runs-restore-purged.md) | fixed |
 | [A seal or a short history stopped an import's undo](bug-import-undo-stops-at-seal.md) | fixed |
 | [The undo's own writes could time out unnoticed](bug-import-undo-unknown-outcome.md) | fixed |
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
@@ -296,12 +307,14 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
 | [A local cluster that had used `--recovery-timeout` could not start](bug-local-upgrade-stored-setting.md) | fixed |
 | [Two wrong clocks moved the timestamps ahead for good](bug-minority-clocks.md) | fixed |
+| [Without the directory, a restarted voter refused the child of a split that it had missed](bug-missed-child-directory.md) | fixed |
 | [A three-node cluster with one node down stops serving when a second restarts](bug-missing-clock-reference.md) | fixed |
 | [A running node did not notice that its tables were gone](bug-missing-table-undetected.md) | fixed |
 | [A move stops a shard whose leader's tables volume is stalled](bug-move-on-stalled-tables.md) | fixed |
 | [The Go client lost a shard whose replicas had all moved](bug-moved-shard-route.md) | fixed |
 | [The rerun of a named batch was refused after a tie](bug-named-rerun-tie.md) | fixed |
 | [Nodes did not find each other after every address changed](bug-new-addresses-start-order.md) | fixed |
+| [A receipt said `erased` while a running node that had joined between two recoveries held the rows](bug-node-between-recoveries.md) | fixed |
 | [The Node.js example sent a purge with a seal without a fence](bug-node-example-unfenced-seal.md) | fixed |
 | [An isolated endpoint failed every purge of the Node.js example](bug-node-isolated-endpoint.md) | fixed |
 | [The Node.js example fixed its cutoff seconds late](bug-node-late-cutoff.md) | fixed |
@@ -317,6 +330,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A pending sequence applied again with another ID timestamp](bug-pending-sequence-reuse.md) | fixed |
 | [Calls for an unavailable shard delayed those for healthy shards](bug-permit-starvation.md) | fixed |
 | [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
+| [A shard without a quorum delayed the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | fixed |
 | [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
 | [The Go client sent holds and seals to another cluster](bug-purge-calls-other-cluster.md) | fixed |
 | [A purge name in the form of a purge ID reported the erasure of another purge](bug-purge-name-read-as-id.md) | fixed |
@@ -338,8 +352,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
 | [The rerun of a named purge with an unknown outcome took a later cutoff](bug-rerun-later-cutoff.md) | fixed |
+| [A restart between the snapshots of a parent and its child made the child Unproven](bug-restart-between-split-snapshots.md) | fixed |
 | [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](bug-restart-forgets-corruption.md) | fixed |
 | [The directory refused every report of a machine that was restored with its memory](bug-restored-memory-reports-refused.md) | fixed |
+| [A first segment that was put back hid the rest of the log](bug-returned-segment-hides-log.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
 | [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
 | [A repeated `role delete` reported a missing role that a node could still honor](bug-role-delete-repeat.md) | fixed |
@@ -348,9 +364,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
-| [Removing a purge's temporary seal unsealed a tenant that was offboarded meanwhile](bug-seal-removal-unseals-tenant.md) | fixed |
+| [A contended change of seals timed out](bug-seal-retry-livelock.md) | fixed |
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
+| [A node on a tight disk ignored the log that it had set aside](bug-set-aside-no-room.md) | fixed |
+| [Erasure waited while several links were cut and no voter reached all replicas](bug-several-cut-links.md) | fixed |
+| [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
+| [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
@@ -369,16 +389,21 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Status left the directory out of its verdict](bug-status-ignores-directory.md) | fixed |
 | [A purge on a stream without credit got a late cutoff](bug-stream-credit-cutoff.md) | fixed |
 | [A repair never ended if its target's disk filled or stalled](bug-stuck-learner.md) | fixed |
+| [A new table took the name of an absent one](bug-table-number-reuse.md) | fixed |
 | [A tenant could not import a file without a header](bug-tenant-import-denied.md) | fixed |
 | [Status asked for nodes that were running instead of naming their loss](bug-three-manifests-status.md) | fixed |
 | [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | fixed |
 | [A quoted tuple element merged keys that are not UTF-8](bug-tuple-invalid-text.md) | fixed |
 | [Large unary requests were buffered without limit](bug-unary-receive-memory.md) | fixed |
+| [An import's undo deleted the rows of a finished import](bug-undo-deletes-finished-import.md) | fixed |
+| [An import's undo outlasted the history](bug-undo-outlasts-history.md) | fixed |
+| [An import repeated its undo for every retention purge](bug-undo-repeats-for-retention.md) | fixed |
 | [Unknown protobuf fields bypassed the write limits](bug-unknown-field-amplification.md) | fixed |
 | [An acknowledged purge is reported as not committed](bug-unpublished-receipt-denied.md) | fixed |
 | [Unread responses outside KeyValue had no budget](bug-unread-version-pages.md) | fixed |
 | [A node that lost its manifest held a removed replica before the directory recorded the removal](bug-unrecorded-replica-removal.md) | fixed |
 | [An export of release 0.1.0 could not be resumed](bug-upgrade-export-resume.md) | fixed |
+| [An upgrade during a split left the new shard Unproven](bug-upgrade-split-unproven.md) | fixed |
 | [After the upgrade, a corrupt log stopped the node for good](bug-upgraded-log-corruption.md) | fixed |
 | [A replica that release 0.1.0 moved away was erased without its logged split](bug-upgraded-split-erased.md) | fixed |
 | [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |

@@ -10,7 +10,6 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
 | `role list` prints the node's old copy, without a warning, if the directory does not answer. | `access/changes.go` |
 | A recovery of the directory loses the names of purges, so a rerun removes newer rows. | `purge/named.go` |
-| A rerun says "Already run" while the receipt of a purge that `recover` gave up is still unpublished. | `purge/named.go` |
 | The old limits of purges apply after a crash right after `purge settings`, while the directory is down. Seen once. | `purge/settings.go` |
 | `--max-shards` counts a node's old routes. | `purge/limits.go` |
 | An old manifest with an earlier replica ID drops the newer log without recording a loss. | `store/` |
@@ -40,6 +39,10 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | A move that was stuck for eight minutes grew the directory to 22 MiB, and its calls timed out. Seen once. | `directory/` |
 | On nearly full disks a purge times out, or exits with 4, instead of returning `DISK_FULL`. Seen, also at `c2d327b`. | `purge/` |
 | After repeated pauses of one leader, purges of two shards get `CUTOFF_TIMEOUT` for over 1.5 s. Seen on a busy machine, also at `c2d327b`. | `coordinator/cutoff.go` |
+| `demo` failed once with `CUTOFF_TIMEOUT` as it killed a leader, on an overloaded machine. In 72 further runs there it passed, and that purge took as long as at `c2d327b`. | `cli/demo.go` |
+| After a slow rebuild and a change of leader, the new leader sends a second full snapshot. Seen in a simulated cluster. | `store/snapshot_sender.go` |
+| After a long stall of all disks, `node drain` said that a node can be stopped while it still led. Seen once. | `directory/drain.go` |
+| The skipped spans of a replica outgrow a log segment. | `store/skipped_splits.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/maintenance.go` |
 | The rerun of a named batch near the size limit never finishes. | `purge/named.go` |
 
@@ -48,10 +51,10 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Remainder | Where |
 |---|---|
 | A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot_sender.go` |
+| Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bug-kept-log-delays-erasure.md). | `store/maintenance.go` |
 | [Kept files](bug-absent-file-erases-log.md) are deleted without a message when a leader's snapshot does not fit, even if another shard needs them. | `store/last_copy.go` |
 | The replacement of a [conflicting recovery](bug-recovery-conflict-unresolved.md) is lost if every node that knows it restarts before a leader logs it. | `replica/epochs.go` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bug-recover-named-purge-not-repeated.md) although it completed. | `purge/` |
-| A cluster of four [keeps a fifth voter](bug-destroyed-voter-remains.md) if the replacement has a new address. | `placement/` |
 | With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/state_memory.go` |
 | Two recoveries [get the same epoch](bug-epoch-wrong-clock.md), or assign [the same node ID](bug-recovery-conflict-unresolved.md), by chance. | `store/given_up.go` |
