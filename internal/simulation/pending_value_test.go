@@ -42,3 +42,28 @@ func TestAcknowledgedWriteWithoutItsHomeShardKeepsNoPurgedValue(t *testing.T) {
 	scenario.requireErasure(receipt)
 	assert.Zero(t, scenario.countNodesWithValue(put))
 }
+
+// A write over three shards is acknowledged before the other two log its Resolve. Its home shard stays healthy.
+func TestAcknowledgedWriteWithoutItsParticipantsKeepsNoPurgedValue(t *testing.T) {
+	t.Parallel()
+	scenario := startScenario(t, 0, func(parameters *parameters) { shortenHistory(parameters); parameters.shardCount = 3 })
+	scenario.transferLeader(firstShard, scenario.machines[1])
+	scenario.transferLeader(firstShard+1, scenario.machines[2])
+	scenario.transferLeader(firstShard+2, scenario.machines[2])
+	scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool { return request.Command.GetResolve() != nil })
+	write := scenario.makePuts(1, scenario.keyCount/2, scenario.keyCount-1)
+	write.HomePosition = 1
+	require.Nil(t, scenario.serveWrite(scenario.machines[4], write).Error)
+	scenario.runFor(time.Second)
+	home := scenario.machines[1].findReplica(firstShard).GetState()
+	require.Empty(t, home.Prepared)
+	require.Len(t, home.Pending, 1)
+
+	receipt := scenario.purgeKeys(1, 2)
+	scenario.runFor(scenario.erasureDeadline)
+	require.NotEqual(t, pb.PurgeState_PURGE_STATE_ERASED, scenario.describeErasure(receipt).State)
+	assert.Zero(knownbug.ExpectFailure(t, "acknowledged-value-stays"), scenario.countNodesWithValue(write))
+	scenario.world.SetFilter(nil)
+	scenario.requireErasure(receipt)
+	assert.Zero(t, scenario.countNodesWithValue(write))
+}
