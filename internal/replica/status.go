@@ -61,6 +61,12 @@ func (replica *Replica) GetStatus() Status {
 	return status
 }
 
+// IsAdmittedFollower reports whether the replica catches up with a live leader, after an admission that follows its start.
+func (replica *Replica) IsAdmittedFollower() bool {
+	return replica.rejoin.GetState() == rejoin.Admitted && replica.rejoin.AcceptsAppend(replica.raft.GetTerm()) &&
+		replica.HasLeader() && !replica.IsLeader() && replica.isLive(replica.leaderID)
+}
+
 // CountHealthyVoters returns how many voters a leader can rely on, itself included.
 func (status *Status) CountHealthyVoters() int {
 	count := 1

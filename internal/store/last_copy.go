@@ -153,9 +153,22 @@ func (store *Store) describeUnusableLog(key raftlog.GroupKey) error {
 
 // hasEveryReplica reports whether every shard is known, and this node's replica of each has caught up.
 func (store *Store) hasEveryReplica() bool {
+	return store.checkEveryReplica(func(local *localShard) bool { return store.loss.isComplete(local.id) })
+}
+
+// isEveryReplicaAdmitted is hasEveryReplica, except that a replica may still be catching up with a leader that has admitted it.
+// That leader has every committed entry, so the kept files hold no last copy.
+func (store *Store) isEveryReplicaAdmitted() bool {
+	return store.checkEveryReplica(func(local *localShard) bool {
+		return store.loss.isComplete(local.id) || local.replica != nil && local.replica.IsAdmittedFollower()
+	})
+}
+
+// checkEveryReplica reports whether every shard is known, and this node's replica of each exists and satisfies predicate.
+func (store *Store) checkEveryReplica(predicate func(*localShard) bool) bool {
 	isIncomplete := func(route *pb.Route) bool {
-		id := route.Shard.GetShardID()
-		return route.Shard.FindReplica(store.options.NodeID) != nil && (store.shardsByID[id] == nil || !store.loss.isComplete(id))
+		local := store.shardsByID[route.Shard.GetShardID()]
+		return route.Shard.FindReplica(store.options.NodeID) != nil && (local == nil || !predicate(local))
 	}
 	if routes := store.options.DirectoryRoutes; routes != nil && slices.ContainsFunc(routes.List(keyspan.Span{}), isIncomplete) {
 		return false
@@ -170,7 +183,7 @@ func (store *Store) hasKeptFiles() bool {
 }
 
 // removeKeptFiles removes the tables of a lost manifest and the segments that are set aside, once they are replaced
-// or leave no room for a leader's snapshot.
+// or leave no room for a leader's snapshot or entries.
 func (store *Store) removeKeptFiles() {
 	if !store.hasKeptFiles() || store.maintenance.isRemovingKeptFiles {
 		return

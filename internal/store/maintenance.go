@@ -85,7 +85,7 @@ func (store *Store) sweepReplicas(now time.Duration) {
 	store.requestRepairs()
 	store.requestReplacements()
 	store.removeOrphanLogs()
-	if store.hasKeptFiles() && store.hasEveryReplica() {
+	if store.hasKeptFiles() && (store.hasEveryReplica() || store.maintenance.isDiskFull && store.isEveryReplicaAdmitted()) {
 		store.removeKeptFiles()
 	}
 	store.startSnapshots()

@@ -1,0 +1,16 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// A recovery of the directory skips node IDs.
+func TestPlannerSizeDoesNotDependOnNodeIDs(t *testing.T) {
+	nodes := []Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 100_000}}
+	planner := newPlanner(Input{Topology: NewTopology(nodes)})
+	assert.LessOrEqual(knownbug.ExpectFailure(t, "large-node-id-memory"), len(planner.loads), len(nodes)+1)
+}

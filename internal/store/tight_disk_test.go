@@ -1,0 +1,68 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// stopFollowerOnTightDisk calls fillShard fillCount times, and kills a follower whose disk is just above its reserve of 16 MiB.
+func stopFollowerOnTightDisk(t *testing.T, fillCount int) (*testCluster, *testNode) {
+	cluster := startTestClusterWithMemory(t, 5, 64<<20)
+	cluster.erasureDeadline = time.Hour // Erasure would truncate the logs.
+	cluster.restartNodes((*testNode).kill, cluster.nodes...)
+	for range fillCount {
+		cluster.fillShard()
+	}
+	node := cluster.listFollowers()[0]
+	cluster.fillDisk(node, 16<<20+256<<10)
+	cluster.world.RunFor(time.Second)
+	require.False(t, node.store.maintenance.isDiskFull)
+	node.kill()
+	return cluster, node
+}
+
+// corruptLastSegment damages one byte in the middle of the last segment's batches.
+func (node *testNode) corruptLastSegment(t *testing.T) {
+	path := absentFiles["last segment"](node)[0]
+	require.True(t, node.fileSystem.Corrupt(path, int64(len(bytes.TrimRight(node.fileSystem.ReadFile(path), "\x00"))/2)))
+}
+
+func TestCorruptLogIsRepairedWithoutSpaceForACopy(t *testing.T) {
+	cluster, node := stopFollowerOnTightDisk(t, 5)
+	node.corruptLastSegment(t)
+	err := cluster.tryStartNode(node)
+	if err != nil {
+		require.ErrorContains(t, err, "Free that space and start again")
+	}
+	if assert.NoError(knownbug.ExpectFailure(t, "one-bit-refuses-start"), err) {
+		cluster.waitUntil("the repair", time.Minute, node.isVerified)
+	}
+}
+
+func TestCorruptLogIsRepairedWithoutSpaceForACopyAndTheBacklog(t *testing.T) {
+	cluster, node := stopFollowerOnTightDisk(t, 3)
+	for range 3 {
+		cluster.fillShard()
+	}
+	node.corruptLastSegment(t)
+	cluster.startNode(node)
+	require.True(t, node.store.log.HasSetAsideFiles())
+	cluster.world.RunFor(time.Minute)
+	require.True(t, node.isVerified(), "the replica has caught up")
+}
+
+func TestSetAsideSegmentsStayOnAFullDiskWithoutAQuorum(t *testing.T) {
+	cluster, node := stopFollowerOnTightDisk(t, 3)
+	node.corruptLastSegment(t)
+	cluster.connectGroups([]*testNode{node, cluster.waitForLeader()})
+	cluster.startNode(node)
+	cluster.world.RunFor(time.Minute)
+	require.True(t, node.store.maintenance.isDiskFull)
+	require.True(t, node.store.log.HasSetAsideFiles(), "a leader without a quorum may lack committed entries")
+}
