@@ -80,19 +80,19 @@ func (planner *planner) computeLoads() {
 		planner.addLoad(shard.destination, shard.load, 1)
 		if shard.IsUnmeasured {
 			for _, member := range shard.destination {
-				planner.isUnmeasured[planner.getSlot(member)] = true
+				planner.isUnmeasured[member] = true
 			}
 		}
 	}
 }
 
-// getSlot returns the index of node in loads. Nodes above the topology's highest ID share the last one.
-func (planner *planner) getSlot(node identity.NodeID) int {
-	return min(int(node), len(planner.loads)-1)
-}
-
 func (planner *planner) getLoad(node identity.NodeID) *loadVector {
-	return &planner.loads[planner.getSlot(node)]
+	load := planner.loads[node]
+	if load == nil {
+		load = &loadVector{}
+		planner.loads[node] = load
+	}
+	return load
 }
 
 func (planner *planner) addLoad(copyset Copyset, load loadVector, factor float64) {
@@ -125,7 +125,7 @@ func (planner *planner) getDeviation(node identity.NodeID) (greatest deviation) 
 			greatest = deviation{ratio: ratio, dimension: dimension, isHigh: excess > 0}
 		}
 	}
-	greatest.isUnmeasured = planner.isUnmeasured[planner.getSlot(node)]
+	greatest.isUnmeasured = planner.isUnmeasured[node]
 	return greatest
 }
 
@@ -142,7 +142,7 @@ func (planner *planner) findOutliers() []Outlier {
 }
 
 func (planner *planner) isMeasured(copyset Copyset) bool {
-	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return planner.isUnmeasured[planner.getSlot(member)] })
+	return !slices.ContainsFunc(copyset, func(member identity.NodeID) bool { return planner.isUnmeasured[member] })
 }
 
 // balanceNodes starts one move for each lasting outlier in turn, while that helps and budget remains.

@@ -110,8 +110,8 @@ func IsChanging(descriptor *pb.ShardDescriptor) bool {
 // Topology is an immutable index of the nodes.
 type Topology struct {
 	nodes []Node
-	// nodesByID has a zero Node for an unknown ID. IDs are consecutive, so it is about as long as nodes.
-	nodesByID []Node
+	// nodesByID is a map, because a recovery of the directory skips up to a million IDs.
+	nodesByID map[identity.NodeID]Node
 	// memberCount is the number of nodes that are not leaving.
 	memberCount int
 	// zoneLimit is the most replicas of one shard in one zone: 2, unless the zones are too few or too small.
@@ -120,10 +120,7 @@ type Topology struct {
 
 // NewTopology indexes nodes, which are in ID order.
 func NewTopology(nodes []Node) *Topology {
-	topology := &Topology{nodes: nodes}
-	if len(nodes) > 0 {
-		topology.nodesByID = make([]Node, nodes[len(nodes)-1].ID+1)
-	}
+	topology := &Topology{nodes: nodes, nodesByID: make(map[identity.NodeID]Node, len(nodes))}
 	zoneSizes := map[string]int{}
 	for _, node := range nodes {
 		topology.nodesByID[node.ID] = node
@@ -145,10 +142,7 @@ func NewTopology(nodes []Node) *Topology {
 
 // GetNode returns the node with id. An unknown node is down.
 func (topology *Topology) GetNode(id identity.NodeID) Node {
-	if int(id) < len(topology.nodesByID) {
-		return topology.nodesByID[id]
-	}
-	return Node{}
+	return topology.nodesByID[id]
 }
 
 func (topology *Topology) getCopysetSize() int { return min(ReplicationFactor, topology.memberCount) }

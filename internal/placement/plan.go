@@ -79,10 +79,9 @@ type planner struct {
 	// copysetIndexes finds a copyset in plan.Copysets, and memberships the copysets of a node.
 	copysetIndexes map[copysetKey]int
 	memberships    map[identity.NodeID][]int
-	// loads and isUnmeasured are indexed by node ID.
-	loads        []loadVector
-	isUnmeasured []bool
-	meanLoad     loadVector
+	loads          map[identity.NodeID]*loadVector
+	isUnmeasured   map[identity.NodeID]bool
+	meanLoad       loadVector
 	// meanShardLoad stands in for the load of an unmeasured shard. It is not normalized.
 	meanShardLoad loadVector
 	moveCosts     map[identity.NodeID]int
@@ -124,8 +123,8 @@ func newPlanner(input Input) *planner {
 		shards:         make([]plannedShard, len(input.Shards)),
 		copysetIndexes: map[copysetKey]int{},
 		memberships:    map[identity.NodeID][]int{},
-		loads:          make([]loadVector, len(input.Topology.nodesByID)+1),
-		isUnmeasured:   make([]bool, len(input.Topology.nodesByID)+1),
+		loads:          map[identity.NodeID]*loadVector{},
+		isUnmeasured:   map[identity.NodeID]bool{},
 		meanShardLoad:  computeMeanShardLoad(input.Shards),
 		moveCosts:      map[identity.NodeID]int{},
 	}
