@@ -18,3 +18,7 @@ It decides before the node can learn that its peers have every entry.
 - `TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite` and `TestInterruptedCopyContinuesInItsSpace` must still pass.
 
 **Test.** `TestCorruptLogIsRepairedWithoutSpaceForACopy` is expected to fail.
+
+**In the simulation.** Seeds 11506, 15086 and 19202 at `bd95d2c` met this refusal on a disk that a fault had filled, and failed, because the error did not
+say that space was the cause. It now wraps `ENOSPC`, like every other start on a full disk. The simulation accepts those, and requires the node to start
+and catch up once the space returns. So the random seeds do not detect this bug; only the test above does.

@@ -79,7 +79,8 @@ func (store *Store) checkLogCopySpace(byteCount uint64) (hasSpace bool, err erro
 	if byteCount == 0 || usage.AvailableBytes >= requiredBytes {
 		return true, nil
 	}
-	shortage := fmt.Errorf("a copy of the log's intact entries needs %d free bytes, but the volume has %d", requiredBytes, usage.AvailableBytes)
+	shortage := fmt.Errorf("%w: a copy of the log's intact entries needs %d free bytes, but the volume has %d",
+		syscall.ENOSPC, requiredBytes, usage.AvailableBytes)
 	if isAccepted, err := options.isLossAccepted(); err != nil {
 		return false, err
 	} else if !isAccepted {
