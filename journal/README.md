@@ -134,7 +134,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | Bug | State |
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
-| [A home shard without a quorum keeps the purged values of an acknowledged write](bug-acknowledged-value-stays.md) | open |
+| [An unfinished cross-shard write keeps its purged values while a shard has no quorum](bug-acknowledged-value-stays.md) | open |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
@@ -145,9 +145,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
+| [One flipped bit keeps a node on a tight disk down](bug-one-bit-refuses-start.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
+| [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
@@ -208,6 +210,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [After a `recover`, Go clients could freeze a shard's route](bug-client-stuck-after-recover.md) | fixed |
 | [A long round trip gave no clock reference](bug-clock-round-trip.md) | fixed |
 | [The console shows old, missing or wrong information](bug-console-false-reports.md) | fixed |
+| [The copy of a damaged log left no room to catch up](bug-copy-fills-disk.md) | fixed |
 | [A corrupt child of a given-up split was never removed](bug-corrupt-child-remains.md) | fixed |
 | [A corrupt replica is never rebuilt on a disk that cannot hold it twice](bug-corrupt-rebuild-space.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](bug-cutoff-behind-writes.md) | fixed |
@@ -299,6 +302,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
 | [A failed change of seals, or purge with a seal, was partly applied](bug-known-partial-seal.md) | fixed |
 | [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
+| [After a recovery, placement allocated memory for every skipped node ID](bug-large-node-id-memory.md) | fixed |
 | [On a small disk, puts are refused before the disk alert fires](bug-late-disk-alert.md) | fixed |
 | [Just after a split, a purge passed the size limit](bug-limit-after-split.md) | fixed |
 | [A replica that was behind let a purge pass the size limit](bug-limit-stale-replica.md) | fixed |
