@@ -10,8 +10,9 @@ processes.
 **Cause:** The tombstone index is wholly in memory until compactions drop the tombstones, and admission did not consider it.
 
 **Fix:** Tombstones have a quarter of the store's memory. Once that is used, a leader refuses writes and prepared parts of over 16 spans, on
-the shards that have more than an equal share. Smaller purges always pass, so no tenant can block another's deletion. The same 80 purges
-now peak at 125 MiB: 3 succeed and 77 are refused. The code is `INVALID_ARGUMENT`, as for the limit on owned seals. `OVERLOADED` would make
+the shards that have more than an equal share. Purges of up to 16 spans always pass, but a tenant
+[can block a larger purge of another tenant](bug-neighbor-blocks-large-purge.md) in the same shard. The same 80 purges
+now peak at 125 MiB: 3 succeed and 77 are refused. The code is `INVALID_ARGUMENT`. `OVERLOADED` would make
 callers retry for hours, and each retry of a cross-shard purge would block the reads of its other parts for 3 s.
 
 The first reproduction sends no cutoff, so today's API refuses all of its purges, with or without this fix. The rerun added one.

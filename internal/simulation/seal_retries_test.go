@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // Each lookup lengthens the interval in which an opposite change makes the fence stale.
@@ -124,5 +126,48 @@ func TestContendedSealedPurgeCompletes(t *testing.T) {
 			write.Purge.Fence = scenario.issueFence(gateway, write.RangeDeletes...)
 			return scenario.serveWrite(gateway, write).Error
 		})
+	})
+}
+
+func TestRemovalCompletesAmongSealedPurges(t *testing.T) {
+	const bugName, attemptCount, attemptInterval = "removal-starved-by-sealing-purges", 25, 200 * time.Millisecond
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, removal := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9))
+		isRemoved, isCreationPending, pendingCount := false, false, 0
+		finishCall := func(failure *pb.Error) {
+			assert.Nil(t, failure)
+			pendingCount--
+		}
+		for attempt := 0; attempt < attemptCount && !isRemoved; attempt++ {
+			removal.Fence = scenario.issueFence(gateway, removal.Span)
+			write := scenario.makeSealedPurge("", 1)
+			pendingCount++
+			gateway.process.Post(func() { // The test does not wait for the purge, which a priority should delay.
+				gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { finishCall(response.Error) })
+			})
+			if attempt == 2 { // The removal has had priority since its second stale attempt.
+				creation := scenario.newSealRequest(makeKeySpan(8, 9))
+				isCreationPending = true
+				pendingCount++
+				gateway.process.Post(func() {
+					gateway.node.Purges.ChangeSeal("", creation, false, func(_ *pb.SealResponse, failure *pb.Error) {
+						isCreationPending = failure != nil
+						pendingCount--
+					})
+				})
+			}
+			scenario.runFor(attemptInterval)
+			failure := scenario.serveSealChange(gateway, removal, true)
+			if isRemoved = failure == nil; !isRemoved {
+				require.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, failure.Code)
+			}
+		}
+		scenario.runFor(attemptInterval)
+		assert.True(knownbug.ExpectFailure(t, bugName), isRemoved, "the removal was stale in %d attempts", attemptCount)
+		assert.False(knownbug.ExpectFailure(t, bugName), isCreationPending, "the removal's priority blocks the creation")
+
+		require.True(t, scenario.runUntil(func() bool { return pendingCount == 0 }, time.Minute))
+		require.Nil(t, scenario.serveSealChange(gateway, scenario.newSealRequest(makeKeySpan(8, 9)), false), "the priority has expired")
+		scenario.requireSealChange(removal.Span, true) // The history lacks the calls above.
 	})
 }

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
@@ -28,16 +30,45 @@ func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
 	first := makePurge(spansPerPurge)
 	require.Nil(t, sendPurge(first))
 	var failure *pb.Error
-	for range purgeCount {
-		failure = sendPurge(makePurge(spansPerPurge))
+	for purgeIndex := range purgeCount {
+		if failure = sendPurge(makePurge(spansPerPurge)); failure != nil {
+			require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, failure.Code, "purge %d: %s", purgeIndex, failure.Message)
+		}
 		cluster.world.RunFor(200 * time.Millisecond)
 	}
 	require.Less(t, leader.store.GetStats().TombstoneBytes, int64(memoryBytes))
-	require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, failure.GetCode())
+	require.NotNil(t, failure, "the last purge exceeds the budget")
 	require.Nil(t, sendPurge(first), "a retry gets the stored result")
 	require.Nil(t, sendPurge(makePurge(16)), "a small purge is exempt")
 
 	cluster.world.RunFor(time.Minute) // The tombstones are dropped by the erasure deadline.
 	cutoff = cluster.put("a", "value")
 	require.Nil(t, sendPurge(makePurge(spansPerPurge)))
+}
+
+func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) {
+	const memoryBytes, neighborPurgeCount, boundBytes = 2 << 20, 20, 2 << 10
+	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
+	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
+	sendPurge := func(tenant string, spanCount, suffixBytes int) *pb.Error {
+		request := cluster.makePut("a", "")
+		request.Write.Mutations, request.Write.Cutoff = nil, cutoff
+		for spanIndex := range spanCount {
+			key := fmt.Appendf(nil, "%s/%d/%d/%s", tenant, request.Write.Id.Sequence, spanIndex, makeIncompressibleValue(suffixBytes))
+			request.Write.RangeDeletes = append(request.Write.RangeDeletes, pb.NewSpan(keyspan.FromKey(key)))
+		}
+		failure := cluster.sendRequest(leader, request, 5*time.Second).Error
+		cluster.world.RunFor(200 * time.Millisecond)
+		return failure
+	}
+	require.Nil(t, sendPurge("beta", 17, 0))
+	for range neighborPurgeCount {
+		require.Nil(t, sendPurge("acme", 16, boundBytes))
+	}
+	failure := sendPurge("beta", 17, 0)
+	if failure != nil {
+		require.ErrorContains(t, failure, "17 range deletes, above the limit of 16")
+	}
+	assert.Empty(knownbug.ExpectFailure(t, "neighbor-blocks-large-purge"), failure.GetMessage())
+	require.Nil(t, sendPurge("beta", 16, 0), "a small purge is exempt")
 }
