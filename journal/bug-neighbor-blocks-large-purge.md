@@ -22,4 +22,5 @@ The refusal changes nothing.
 
 **Workaround:** Send at most 16 spans in each purge. Those purges are not atomic together.
 
-**Test:** The expected failure `TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge` in `internal/store` shows the refusal. No test shows the dry run's answer.
+**Tests:** The expected failure `TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge` in `internal/store` shows the refusal.
+`TestPreviewRefusesAPurgeThatExceedsTheTombstoneBudget` in `internal/simulation`, also an expected failure, shows the dry run.
