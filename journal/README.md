@@ -140,16 +140,19 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
 | [Disks from when a cluster had one or two nodes serve again after it has grown](bug-former-sole-voter-serves.md) | open |
 | [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | open |
+| [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](bug-full-leader-blocks-scans.md) | open |
 | [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | open |
 | [An import restores the rows of a purge that is resolved below the read threshold](bug-import-late-purge.md) | open |
 | [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
+| [One tenant's purges block another tenant's purge of over 16 spans](bug-neighbor-blocks-large-purge.md) | open |
 | [One flipped bit keeps a node on a tight disk down](bug-one-bit-refuses-start.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
+| [Purges with a seal starve a removal, which then blocks every creation in its span](bug-removal-starved-by-sealing-purges.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
