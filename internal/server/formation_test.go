@@ -64,7 +64,7 @@ func TestIdentityFile(t *testing.T) {
 	require.NoError(t, err)
 	for expectedMessage, changed := range map[string][]byte{
 		"checksum mismatch": bytes.Replace(content, []byte(`"node_id": 7`), []byte(`"node_id": 3`), 1),
-		"format version 5":  bytes.Replace(content, []byte(`"format_version": 4`), []byte(`"format_version": 5`), 1),
+		"format version 6":  bytes.Replace(content, []byte(`"format_version": 5`), []byte(`"format_version": 6`), 1),
 		"unexpected end":    nil,
 	} {
 		require.NoError(t, os.WriteFile(path, changed, 0o600))
@@ -78,16 +78,16 @@ func TestIdentityFile(t *testing.T) {
 }
 
 func TestOpeningADirectoryExcludesEarlierReleases(t *testing.T) {
-	for _, version := range []int{1, 2, 3} {
+	for _, version := range []int{1, 2, 3, 4} {
 		directory := t.TempDir()
 		require.NoError(t, nodeIdentity{FormatVersion: version, Token: "token", ClusterID: 5, NodeID: 7}.write(directory))
 		for range 2 {
 			opened, err := openIdentity(directory)
 			require.NoError(t, err)
-			require.Equal(t, nodeIdentity{FormatVersion: 4, Token: "token", ClusterID: 5, NodeID: 7, Checksum: opened.Checksum}, opened)
+			require.Equal(t, nodeIdentity{FormatVersion: 5, Token: "token", ClusterID: 5, NodeID: 7, Checksum: opened.Checksum}, opened)
 			content, err := os.ReadFile(filepath.Join(directory, identityFileName))
 			require.NoError(t, err)
-			require.Contains(t, string(content), `"format_version": 4`)
+			require.Contains(t, string(content), `"format_version": 5`)
 		}
 	}
 }
