@@ -76,7 +76,7 @@ func (machine *Machine) SetActiveClientLimit(limit int) {
 type ResultStats struct {
 	// MemoryBytes is an estimate. It includes the segments that other parts of a split share.
 	MemoryBytes int64
-	// UnpublishedBytes is the size of the segments that the next checkpoint or split must write.
+	// UnpublishedBytes is the size of the segments that the next checkpoint or split must write, or frees.
 	UnpublishedBytes int64
 }
 

@@ -52,9 +52,13 @@ func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
 	table.limitExpiredClients()
 	// The newest segments raise the threshold, which then refuses the IDs of the older ones without their being read.
 	for slot := range table.sealed.listSlots {
+		if slot.lowestRequestTimestamp >= bound {
+			continue
+		}
+		table.sealed.unpublishedBytes += int64(len(slot.stored.Data))
 		if slot.highestRequestTimestamp < min(bound, table.threshold) {
 			*slot = segmentSlot{}
-		} else if slot.lowestRequestTimestamp < bound {
+		} else {
 			table.sealed.rewriteSlot(slot, func(clientID uint64, client *clientResults) bool {
 				return table.expireClientResults(clientID, client, bound)
 			})
@@ -62,6 +66,7 @@ func (table *resultTable) expireResults(bound, commandTimestamp hlc.Timestamp) {
 		}
 	}
 	table.sealed.removeEmptyGroups()
+	table.sealed.shrinkIndexes()
 }
 
 // expireClientResults moves the client's IDs below bound to table.expired, and reports whether it has sent a later one.

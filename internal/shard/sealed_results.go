@@ -23,7 +23,8 @@ const (
 type sealedResults struct {
 	// groups are in order of age, oldest first.
 	groups []segmentGroup
-	// unpublishedBytes is the size of the segments that were encoded after the last checkpoint began.
+	// unpublishedBytes is the size of the segments that were encoded or expired after the last checkpoint began.
+	// The tree holds the expired ones until the next checkpoint.
 	unpublishedBytes int64
 }
 
@@ -126,6 +127,29 @@ func (sealed *sealedResults) removeEmptyGroups() {
 	sealed.groups = slices.DeleteFunc(sealed.groups, func(group segmentGroup) bool {
 		return !slices.ContainsFunc(group.slots, func(slot segmentSlot) bool { return slot.liveCount > 0 })
 	})
+}
+
+// shrinkIndexes rebuilds each index of which over half belongs to removed segments, because a map does not shrink.
+func (sealed *sealedResults) shrinkIndexes() {
+	for groupIndex := range sealed.groups {
+		group, recordCount := &sealed.groups[groupIndex], 0
+		for _, slot := range group.slots {
+			if slot.liveCount > 0 {
+				recordCount += len(slot.clientIDs)
+			}
+		}
+		if len(group.slotIndexes) <= 2*recordCount {
+			continue
+		}
+		group.slotIndexes, group.isShared = make(map[uint64]uint8, recordCount), false
+		for slotIndex, slot := range group.slots {
+			if slot.liveCount > 0 {
+				for _, clientID := range slot.clientIDs {
+					group.slotIndexes[clientID] = uint8(slotIndex)
+				}
+			}
+		}
+	}
 }
 
 // listSlots yields the slots that have a segment, newest first.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -116,6 +117,26 @@ func TestExpiryOfASkippedSegmentStillRaisesExistingBounds(t *testing.T) {
 	table.observeRequest(tombstone.RequestID{ClientID: 2, Sequence: 1, Timestamp: 200}, 0)
 	table.expireResults(150, 0)
 	require.True(t, table.isExpired(tombstone.RequestID{ClientID: 1, Sequence: 8, Timestamp: 90}))
+}
+
+func TestExpiryFreesTheIndexAndAsksForACheckpoint(t *testing.T) {
+	const clientCount = 10 * maxSegmentClientCount
+	table := importResultTable(new(shardpb.Metadata), sealedResults{})
+	unexpired := tombstone.RequestID{ClientID: clientCount + 1, Sequence: 1, Timestamp: 200}
+	table.storeResult(table.observeRequest(unexpired, 0), unexpired, storedResult{timestamp: 7})
+	for clientID := range uint64(clientCount) {
+		id := tombstone.RequestID{ClientID: clientID + 1, Sequence: 1, Timestamp: 100}
+		table.storeResult(table.observeRequest(id, 0), id, storedResult{})
+	}
+	publishedBytes := table.sealed.unpublishedBytes
+	table.sealed.unpublishedBytes = 0
+
+	table.expireResults(150, 0)
+	assert.InEpsilon(t, publishedBytes, table.sealed.unpublishedBytes, 0.01)
+	require.Len(t, table.sealed.groups, 1)
+	assert.Equal(t, 1, len(table.sealed.groups[0].slotIndexes))
+	result, _ := table.findResult(table.findClient(unexpired.ClientID), unexpired)
+	require.EqualValues(t, 7, result.timestamp)
 }
 
 func TestCheckpointsAndSplitsShareSealedResults(t *testing.T) {
