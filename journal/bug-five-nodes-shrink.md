@@ -6,6 +6,6 @@ State: fixed
 - **Symptom.** Two disks were destroyed and one was replaced. The shards then had four voters, and after a later loss three, so two disks acknowledged
   a write.
 - **Cause.** That fix removed a fifth voter if another voter had its address. But the new node had replaced the other destroyed one.
-- **Fix.** A fifth voter is never removed. For four nodes, that removal is an expected failure.
+- **Fix.** A fifth voter is never removed once five nodes have run together.
 - **Test.** `TestFiveVotersNeverBecomeFour`.
-- **Cost.** A cluster of four keeps a destroyed fifth voter, and tolerates one failure as before.
+- **Cost.** None.

@@ -11,9 +11,9 @@ acknowledged a put. No row was lost.
 **Cause:** The second fix for [destroyed voters](bug-destroyed-voter-remains.md) removed a fifth voter if the cluster had never had five nodes
 at once. It inferred that from addresses, which nodes can exchange. [The first fix](bug-five-nodes-shrink.md) had failed likewise.
 
-**Fix:** That change is undone, so no fifth voter is ever removed. Clearing the mark once the addresses differ was rejected: it would be a
+**Fix:** That change is undone, and the directory now observes whether five nodes have run together. Clearing the mark once the addresses differ was rejected: it would be a
 third inference from addresses, and the bug that it would fix costs no quorum.
 
 **Test:** `TestFiveVotersRemainAfterAnAddressWasReused` in `internal/directory`.
 
-**Cost:** A cluster of four that replaces a disk can again keep a destroyed fifth voter. No release wrote the removed field 70 of `NodeRecord`.
+**Cost:** None. No release wrote the removed field 70 of `NodeRecord`.

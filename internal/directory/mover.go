@@ -105,7 +105,9 @@ func (mover *mover) makeTopology() *placement.Topology {
 			nodes[index].IsFull = true
 		}
 	}
-	return placement.NewTopology(nodes)
+	topology := placement.NewTopology(nodes)
+	topology.IsSmall = mover.catalog.getCluster().GetIsSmall()
+	return topology
 }
 
 func (mover *mover) getLeader(shardID identity.ShardID) identity.NodeID {

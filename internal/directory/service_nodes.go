@@ -21,12 +21,35 @@ func (service *service) registerNode(transaction *transaction, request *director
 		cluster := transaction.editCluster()
 		id = identity.NodeID(cluster.NextNodeId)
 		cluster.NextNodeId++
+		cluster.IsSmall = cluster.IsSmall || len(transaction.listNodes()) == placement.ReplicationFactor-1
+		service.registrationTime = service.options.Loop.GetMonotonicTime()
 		service.nodesByToken[request.Token] = id
 		transaction.put(&directorypb.Record{Node: &directorypb.NodeRecord{
 			Id: uint32(id), Token: request.Token, Address: request.Address, Zone: request.Zone, MaxVersion: request.MaxVersion,
 		}})
 	}
 	return &directorypb.ServiceResponse{NodeId: uint32(id)}
+}
+
+// recordFiveNodes tells a cluster that has grown to five nodes from one of four that has replaced a disk. A node that
+// reports after the latest registration existed at it.
+func (service *service) recordFiveNodes() {
+	if !service.catalog.getCluster().GetIsSmall() {
+		return
+	}
+	nodeCount := 0
+	for _, state := range service.nodes {
+		if state.summary != nil && state.reportTime > service.registrationTime {
+			nodeCount++
+		}
+	}
+	if nodeCount >= placement.ReplicationFactor {
+		service.update(func(transaction *transaction) {
+			if transaction.getCluster().IsSmall {
+				transaction.editCluster().IsSmall = false
+			}
+		})
+	}
 }
 
 func (service *service) setNodeState(transaction *transaction, request *pb.SetNodeStateRequest) *pb.Error {

@@ -109,6 +109,9 @@ func IsChanging(descriptor *pb.ShardDescriptor) bool {
 
 // Topology is an immutable index of the nodes.
 type Topology struct {
+	// IsSmall is true if five nodes have never run together.
+	IsSmall bool
+
 	nodes []Node
 	// nodesByID is a map, because a recovery of the directory skips up to a million IDs.
 	nodesByID map[identity.NodeID]Node
@@ -179,10 +182,11 @@ func (topology *Topology) HasSpace(voters, target Copyset, byteCount uint64) boo
 	})
 }
 
-// findSurplusVoter returns the destroyed one of four voters if no node is left to replace it, or zero. Five voters
-// remain five, so that they keep their quorum of three while they wait for a new node.
+// findSurplusVoter returns a destroyed voter that no node is left to replace, or zero. Three voters remain. A cluster that
+// may have had five nodes keeps five voters, and so its quorum of three, while it waits for a new node.
 func (topology *Topology) findSurplusVoter(voters Copyset) identity.NodeID {
-	if len(voters) != ReplicationFactor-1 || len(voters) <= topology.getCopysetSize() {
+	const minVoterCount = 3
+	if len(voters) <= max(minVoterCount, topology.getCopysetSize()) || len(voters) >= ReplicationFactor && !topology.IsSmall {
 		return 0
 	}
 	for _, voter := range voters {

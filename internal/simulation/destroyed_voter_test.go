@@ -6,10 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // replaceDiskEarly gives a follower of the directory an empty disk at once. The directory accepts that the old one is destroyed only after its report
@@ -34,18 +31,22 @@ func makeSmallCluster(machineCount int) func(*parameters) {
 }
 
 func TestDestroyedVoterIsRemovedAfterItsReplacementWasAdded(t *testing.T) {
-	runScenario(t, makeSmallCluster(3), func(scenario *scenario) {
-		for range 2 {
-			scenario.putKey(1, 2)
-			scenario.replaceDiskEarly()
-			scenario.requireProgress(scenario.findProblem)
-			require.NoError(t, scenario.failure)
-		}
-		scenario.listVoters()[0].kill(forever)
-		scenario.runFor(2 * time.Second)
-		scenario.putKey(2, 1)
-		require.Nil(t, scenario.tryScan())
-	})
+	for _, machineCount := range []int{3, 4} {
+		t.Run(fmt.Sprint(machineCount, " nodes"), func(t *testing.T) {
+			runScenario(t, makeSmallCluster(machineCount), func(scenario *scenario) {
+				for range 2 {
+					scenario.putKey(1, 2)
+					scenario.replaceDiskEarly()
+					scenario.requireProgress(scenario.findProblem)
+					require.NoError(t, scenario.failure)
+				}
+				scenario.listVoters()[0].kill(forever)
+				scenario.runFor(2 * time.Second)
+				scenario.putKey(2, 1)
+				require.Nil(t, scenario.tryScan())
+			})
+		})
+	}
 }
 
 func TestClusterOfFourToleratesAFailureAfterADiskWasReplaced(t *testing.T) {
@@ -59,8 +60,7 @@ func TestClusterOfFourToleratesAFailureAfterADiskWasReplaced(t *testing.T) {
 		}
 		for _, shard := range scenario.listShards() {
 			voters, _ := listVoterSets(shard.descriptor)
-			require.GreaterOrEqual(t, len(voters), 4)
-			assert.Len(knownbug.ExpectFailure(t, "destroyed-voter-remains"), voters, 4)
+			require.Len(t, voters, 4)
 		}
 		scenario.machines[seed%4].kill(forever)
 		scenario.runFor(2 * time.Second)
@@ -72,9 +72,11 @@ func TestClusterOfFourToleratesAFailureAfterADiskWasReplaced(t *testing.T) {
 
 func TestDestroyedVoterIsRemovedDuringFaults(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			runScript(t, seed, makeSmallCluster(3), func(scenario *scenario) {
+	const seedCount = 30
+	for index := range uint64(2 * seedCount) {
+		seed, machineCount := index%seedCount, 3+int(index/seedCount)
+		t.Run(fmt.Sprint(machineCount, " nodes, seed ", seed), func(t *testing.T) {
+			runScript(t, seed, makeSmallCluster(machineCount), func(scenario *scenario) {
 				scenario.replaceDiskEarly()
 				// The faults begin with the first joint configuration.
 				require.True(t, scenario.runUntil(func() bool {

@@ -633,7 +633,9 @@ type ClusterRecord struct {
 	// Ascending in both fields.
 	EndedRegressions []*EndedRegression `protobuf:"bytes,50,rep,name=ended_regressions,json=endedRegressions,proto3" json:"ended_regressions,omitempty"`
 	// The directory shard's epoch when this was written.
-	Epoch         uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,40,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Set from the fifth registration until five nodes have reported after the latest one.
+	IsSmall       bool `protobuf:"varint,71,opt,name=is_small,json=isSmall,proto3" json:"is_small,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -715,6 +717,13 @@ func (x *ClusterRecord) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ClusterRecord) GetIsSmall() bool {
+	if x != nil {
+		return x.IsSmall
+	}
+	return false
 }
 
 // Record is one row of the directory shard, and one item of the change feed.
@@ -2938,7 +2947,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc4\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdf\x02\n" +
 	"\rClusterRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12 \n" +
 	"\fnext_node_id\x18\x02 \x01(\rR\n" +
@@ -2949,7 +2958,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"watermarks\x18\x05 \x01(\v2!.tidemark.directory.v1.WatermarksR\n" +
 	"watermarks\x12S\n" +
 	"\x11ended_regressions\x182 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\x12\x14\n" +
-	"\x05epoch\x18( \x01(\x04R\x05epoch\"\x82\x03\n" +
+	"\x05epoch\x18( \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bis_small\x18G \x01(\bR\aisSmall\"\x82\x03\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x06R\bsequence\x125\n" +
 	"\x04node\x18\x02 \x01(\v2!.tidemark.directory.v1.NodeRecordR\x04node\x122\n" +
