@@ -1,6 +1,6 @@
 # One tenant's purges block another tenant's purge of over 16 spans
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the seals' priority and the memory limits, as an effect of [the budget for tombstones](bug-known-tombstone-memory.md).
 
@@ -11,16 +11,25 @@ The refusal changes nothing.
 
 **Causes:**
 
-1. `setMemoryLimits` in `internal/store` gives an equal share to each shard, not to each tenant. Purges of up to 16 spans are exempt, so they can use all of it.
-2. Only the shard's leader checks the budget, in `checkMemoryLimits`. `CheckPurge` does not ask it, although it promises to fail as the write would because of the cluster's limits.
+1. The budget was shared by shard, not by tenant, so the refusal depended only on the shard's tombstones, whoever had written them.
+2. The exemption counted spans, not bytes: 16 spans of 256 KiB passed, and 17 spans of 4 KiB did not.
+3. Only the shard's leader checked the budget. `CheckPurge` did not ask it.
 
-**Recommended fix, not attempted:**
+**Fix:**
 
-1. Page the tombstone index from disk, and remove the refusal. That also bounds the memory of small purges. The store knows no tenants, so it cannot give each
-   a share. An exemption by bytes instead of spans would admit this purge, but only move the threshold.
-2. Until then, let `CheckPurge` ask the leader of each shard to run `checkMemoryLimits` on its part.
+1. A leader charges each large purge to its user, until the tombstones are dropped. Above the budget it refuses only a user whose own large purges exceed an eighth of the shard's
+   equal share. A user is what the other quotas take for a tenant too. A `Prepare` with range deletes now names the user.
+2. A purge is large only if it has over 16 spans and over 128 KiB of tombstones in one shard, which is about 500 spans with short bounds. That covers the tenants that share a user,
+   as all do without TLS.
+3. `CheckPurge` asks the leader of each shard about a large purge.
 
-**Workaround:** Send at most 16 spans in each purge. Those purges are not atomic together.
+Rejected: removing the refusal, which lets one job take every node to five times its memory; and shares by key prefix, because the store cannot tell
+the channels of one tenant from different tenants. Paging the index from disk would need no refusal, and was not attempted.
 
-**Tests:** The expected failure `TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge` in `internal/store` shows the refusal.
-`TestPreviewRefusesAPurgeThatExceedsTheTombstoneBudget` in `internal/simulation`, also an expected failure, shows the dry run.
+The tester's purge now succeeds on real processes.
+
+**Tests:** `TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge` in `internal/store`, and `TestLargePurgesOfOneUserDoNotBlockThoseOfAnother` and
+`TestPreviewRefusesAPurgeThatExceedsTheTombstoneBudget` in `internal/simulation`. The last now uses long bounds, because its 17 short spans are accepted.
+
+**Cost:** The [bound on memory](bug-known-tombstone-memory.md) is looser. Each user can exceed it by its part and one purge, and again under each new leader, because the charges are
+only in memory. Purges of up to 128 KiB have no bound. The large purges of one user share one quota, even if they belong to several of its customers.

@@ -1,6 +1,6 @@
 # Purges with a seal starve a removal, which then blocks every creation in its span
 
-State: open
+State: fixed
 
 **Found by:** a model tester of the seals' priority and the memory limits, as the remainder of [a contended change of seals](bug-seal-retry-livelock.md).
 
@@ -18,15 +18,22 @@ the whole tenant. `RemoveSeal` failed after 30 s with an unknown outcome. Meanwh
 
 One job without a pause delayed `CreateSeal` by 15 s and 20 s. At about 30 purges a second, nothing was delayed.
 
-**Cause:** `sendPurge` in `internal/purge/seals.go` checks no priority, so each purge makes the removal's fence stale. Each stale attempt renews
+**Cause:** `sendPurge` in `internal/purge/seals.go` checked no priority, so each purge made the removal's fence stale. Each stale attempt renewed
 the removal's priority, which `checkSealPriorities` enforces against all later creations. The starvation is older than the priorities; the blocked
 creation came with them. Reverting them would restore the livelock, which needs less load.
 
-**Recommended fix, not attempted:** Order purges and removals by age, as creations and removals are. Before it is sent, a purge with a seal would wait for an
-overlapping removal that has priority and an earlier ID. A purge now has a new ID in each attempt and precedes every removal, so it needs a timestamp that
-its attempts share; otherwise removals could starve it, or each could wait for the other. Priorities only delay, so safety would still rest on the fences.
-The cost is one more lookup for each purge with a seal, and a delay of up to 2 s after an abandoned removal.
+**Fix:** Before it is sent, a purge with a seal asks the leader of each of its shards, and waits while an overlapping removal has priority. It does not wait if it has
+priority itself, which it gets from its first stale fence. So a removal waits only for the purges that are already stale, and a purge for the removals that already have priority.
+An order by age was rejected: it needs a timestamp that the attempts of a purge share, and so a change of every client.
+Priorities only delay, so safety still rests on the fences.
 
-**Workaround:** Pause the purges during the removal, or call `CreateSeal` and then purge without a seal.
+| Jobs, after the fix (one run each, on a loaded machine) | Longest `RemoveSeal` | Longest `CreateSeal` | Purges |
+|---|---|---|---|
+| 32 | 2.1 s, of 95 | 0.36 s | 19,749, none failed |
+| 1 | 0.30 s, of 108 | 0.14 s | 1,063, none failed |
 
-**Test:** The expected failure `TestRemovalCompletesAmongSealedPurges` in `internal/simulation` shows both the starved removal and the blocked creation.
+**Tests:** `TestRemovalCompletesAmongSealedPurges` and `TestPriorityOfAnAbandonedRemovalDelaysOnlyOverlappingPurgesWithoutPriority` in `internal/simulation`.
+As an expected failure, the first required that the delayed purges and the creation succeed at their first attempt. Their fences precede the removal, so that would be unsafe.
+It now lets each repeat once, as the clients do.
+
+**Cost:** One more round trip to each of its shards for a purge with a seal, and one more field between nodes. After an abandoned removal, such a purge waits for up to 2 s.

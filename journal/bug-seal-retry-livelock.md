@@ -35,8 +35,8 @@ Rejected on paper: a new ID in the client after `STALE_FENCE`. It leaves other g
 **Tests:** Those of `internal/simulation/seal_retries_test.go`. Without part 1 a retry made 41 lookups, without part 2 eight attempts in a row failed,
 and without part 3 a purge took 7 s.
 
-**What is left:** [Purges with a seal still starve a removal](bug-removal-starved-by-sealing-purges.md), whose priority then blocks every creation in its span.
+**A later fix:** [Purges with a seal still starved a removal](bug-removal-starved-by-sealing-purges.md), whose priority then blocked every creation in its span.
 
 **Cost:** One request and two fields between nodes, and no change of stored data. Each purge with a seal sends one more request to each of its shards.
-If a caller with priority gives up, opposite changes in its spans wait up to 2 s. A priority delays neither a purge with a seal, nor a change whose
+If a caller with priority gives up, opposite changes in its spans wait up to 2 s. A priority delays neither a change whose
 span starts in another node's shard outside its own, nor one from a clock that is behind. A `CreateSeal` or `RemoveSeal` without an ID gets none.

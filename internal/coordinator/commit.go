@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -149,6 +150,10 @@ func (commit *commit) clipWrite(span keyspan.Span) *pb.WriteRequest {
 	part.Mutations = commit.mutations[commit.findMutationIndex(span.Start):endIndex:endIndex]
 	for _, deleted := range commit.rangeDeletes.findOverlapping(span) {
 		part.RangeDeletes = append(part.RangeDeletes, pb.NewSpan(deleted.Intersect(span)))
+	}
+	if user := commit.request.Purge.GetPrincipal(); user != "" && len(part.RangeDeletes) > 0 { // The leader charges the tombstones to it.
+		part.Purge = cmp.Or(part.Purge, &pb.PurgeOptions{})
+		part.Purge.Principal = user
 	}
 	return part
 }

@@ -74,6 +74,10 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, handler.listSeals)
 	case request.SetSealPriority != nil:
 		handler.readState(nil, handler.setSealPriority)
+	case request.CheckPurgePriority != nil:
+		handler.readState(nil, handler.checkPurgePriority)
+	case request.CheckTombstoneMemory != nil:
+		handler.readState(nil, handler.checkTombstoneMemory)
 	case request.CheckDecidedThrough != 0:
 		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:

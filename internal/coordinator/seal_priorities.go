@@ -16,6 +16,7 @@ import (
 
 // A change of seals commits only if no opposite change overlaps it from its fence on, so frequent ones would starve it.
 // While it has priority, the leaders of its shards delay the opposite changes with later IDs, before those are sent.
+// A purge with a seal waits for every removal that has priority, until a stale fence gives it priority over all of them.
 // A priority is only in memory, and no safety property depends on it.
 
 // sealPriorityTimeout exceeds the time that a caller needs to retry with a new fence.
@@ -54,6 +55,32 @@ func (handler *shardHandler) setSealPriority(*shard.State) *coordinatorpb.ShardR
 		})
 	}
 	return &coordinatorpb.ShardResponse{}
+}
+
+// WaitForSealPriorities calls done once no removal has priority over write, a purge with a seal, or after sealPriorityTimeout.
+func (coordinator *Coordinator) WaitForSealPriorities(write *pb.WriteRequest, done func()) {
+	operationHash, job := shard.ComputeFingerprint(write).OperationHash, &job{coordinator: coordinator, timeout: sealPriorityTimeout}
+	job.visitSpans(write.RangeDeletes, func(spans []*pb.Span) *coordinatorpb.ShardRequest {
+		return &coordinatorpb.ShardRequest{CheckPurgePriority: &coordinatorpb.SealPriority{OperationHash: operationHash, Spans: spans}}
+	}, func(hlc.Timestamp, *pb.Error) { done() })
+}
+
+// checkPurgePriority never delays a purge that has priority itself, because the removals wait for that.
+func (handler *shardHandler) checkPurgePriority(*shard.State) *coordinatorpb.ShardResponse {
+	purge, response := handler.request.CheckPurgePriority, &coordinatorpb.ShardResponse{}
+	overlapsPurge := func(span *pb.Span) bool {
+		_, isFound := convertSpans(purge.Spans).findFirstKey(span.GetKeySpan())
+		return isFound
+	}
+	for _, priority := range handler.coordinator.sealPriorities {
+		if !priority.IsRemoval && priority.OperationHash == purge.OperationHash {
+			return &coordinatorpb.ShardResponse{}
+		}
+		if priority.IsRemoval && slices.ContainsFunc(priority.Spans, overlapsPurge) {
+			response.Error = pb.NewError(pb.ErrorCode_ERROR_CODE_CONFLICT, "a removal of seals in the span has priority")
+		}
+	}
+	return response
 }
 
 // checkSealPriorities returns a retryable error if an opposite change with an earlier ID has priority over change, or nil.

@@ -1,5 +1,7 @@
 package lsm
 
+import "github.com/wilvane/tidemark/internal/hlc"
+
 // EstimateTombstoneBytes returns the memory of the tree's tombstones, and the part of it that a checkpoint replaces. It does no I/O.
 func (tree *Tree) EstimateTombstoneBytes() (memoryBytes, unpublishedBytes int64) {
 	view := tree.peekView()
@@ -13,6 +15,14 @@ func (tree *Tree) EstimateTombstoneBytes() (memoryBytes, unpublishedBytes int64)
 		memoryBytes += int64(len(batch.Encoded))
 	}
 	return memoryBytes + unpublishedBytes, unpublishedBytes
+}
+
+// GetTombstonesDroppedThrough returns the commit timestamp through which the tree needs no tombstone. It does no I/O.
+func (tree *Tree) GetTombstonesDroppedThrough() hlc.Timestamp {
+	if view := tree.peekView(); view != nil {
+		return hlc.Timestamp(view.record.GetTombstonesDroppedThrough())
+	}
+	return 0
 }
 
 // ReserveCacheBytes lowers the block cache's capacity by delta, which may be negative, from its next miss on.

@@ -173,11 +173,13 @@ func (service *Service) sendPurge(write *pb.WriteRequest, respond store.Responde
 		return
 	}
 	write = copyWrite(write, write.Id, write.LowestUnansweredSequence, 0)
-	coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
-		if isStale := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE; isStale || response.Error == nil {
-			coordinator.SetSealPriority(write, isStale)
-		}
-		respond(response)
+	coordinator.WaitForSealPriorities(write, func() {
+		coordinator.Serve(&pb.Request{Write: write}, func(response *pb.Response) {
+			if isStale := response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_STALE_FENCE; isStale || response.Error == nil {
+				coordinator.SetSealPriority(write, isStale)
+			}
+			respond(response)
+		})
 	})
 }
 

@@ -87,7 +87,13 @@ func (service *Service) CheckPurge(write *pb.WriteRequest, done func(*pb.CheckPu
 		return
 	}
 	validate := func(checked *pb.CheckPurgeResponse) {
-		service.validatePurge(write, checked.Cutoff, func(failure *pb.Error) { done(checked, failure) })
+		service.validatePurge(write, checked.Cutoff, func(failure *pb.Error) {
+			if failure != nil {
+				done(checked, failure)
+			} else {
+				service.options.Coordinator.CheckTombstoneMemory(write, func(failure *pb.Error) { done(checked, failure) })
+			}
+		})
 	}
 	if write.Purge.GetName() == "" {
 		validate(&pb.CheckPurgeResponse{Cutoff: write.Cutoff})

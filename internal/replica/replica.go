@@ -70,6 +70,7 @@ type Replica struct {
 	onStopped func()
 
 	memoryLimits MemoryLimits
+	largePurges  []largePurge
 }
 
 // Open returns the replica of machine, whose state must be its last checkpoint. It does nothing

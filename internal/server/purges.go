@@ -164,6 +164,8 @@ func (service *purgeService) CheckPurge(ctx context.Context, request *pb.CheckPu
 			return nil, failure
 		}
 	}
+	write.Purge = cmp.Or(write.Purge, &pb.PurgeOptions{})
+	write.Purge.Principal = getCaller(ctx).Name
 	return callOnLoop(ctx, service.server, func(done func(*pb.CheckPurgeResponse, *pb.Error)) {
 		service.server.node.Purges.CheckPurge(write, done)
 	})

@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // Each lookup lengthens the interval in which an opposite change makes the fence stale.
@@ -130,29 +129,41 @@ func TestContendedSealedPurgeCompletes(t *testing.T) {
 }
 
 func TestRemovalCompletesAmongSealedPurges(t *testing.T) {
-	const bugName, attemptCount, attemptInterval = "removal-starved-by-sealing-purges", 25, 200 * time.Millisecond
+	const attemptCount, attemptInterval = 25, 200 * time.Millisecond
 	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
 		t, removal := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9))
 		isRemoved, isCreationPending, pendingCount := false, false, 0
-		finishCall := func(failure *pb.Error) {
-			assert.Nil(t, failure)
-			pendingCount--
+		// A purge that has waited for the removal is then stale, and its caller repeats it with a new ID.
+		var sendPurge func(mayAbort bool)
+		sendPurge = func(mayAbort bool) {
+			gateway.node.Serve(&pb.Request{Write: scenario.makeSealedPurge("", 1)}, func(response *pb.Response) {
+				if mayAbort && response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED {
+					gateway.node.Loop.Schedule(attemptInterval, func() { sendPurge(false) })
+					return
+				}
+				assert.Nil(t, response.Error)
+				pendingCount--
+			})
 		}
 		for attempt := 0; attempt < attemptCount && !isRemoved; attempt++ {
 			removal.Fence = scenario.issueFence(gateway, removal.Span)
-			write := scenario.makeSealedPurge("", 1)
 			pendingCount++
-			gateway.process.Post(func() { // The test does not wait for the purge, which a priority should delay.
-				gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { finishCall(response.Error) })
-			})
-			if attempt == 2 { // The removal has had priority since its second stale attempt.
+			gateway.process.Post(func() { sendPurge(true) }) // The test does not wait for the purge, which a priority should delay.
+			if attempt == 2 {                                // The removal has had priority since its second stale attempt.
 				creation := scenario.newSealRequest(makeKeySpan(8, 9))
 				isCreationPending = true
 				pendingCount++
+				finishCreation := func(_ *pb.SealResponse, failure *pb.Error) {
+					isCreationPending = failure != nil
+					pendingCount--
+				}
 				gateway.process.Post(func() {
 					gateway.node.Purges.ChangeSeal("", creation, false, func(_ *pb.SealResponse, failure *pb.Error) {
-						isCreationPending = failure != nil
-						pendingCount--
+						if failure == nil {
+							finishCreation(nil, nil)
+						} else { // The removal has made its fence stale, so its caller repeats it.
+							gateway.node.Purges.ChangeSeal("", creation, false, finishCreation)
+						}
 					})
 				})
 			}
@@ -163,11 +174,34 @@ func TestRemovalCompletesAmongSealedPurges(t *testing.T) {
 			}
 		}
 		scenario.runFor(attemptInterval)
-		assert.True(knownbug.ExpectFailure(t, bugName), isRemoved, "the removal was stale in %d attempts", attemptCount)
-		assert.False(knownbug.ExpectFailure(t, bugName), isCreationPending, "the removal's priority blocks the creation")
+		assert.True(t, isRemoved, "the removal was stale in %d attempts", attemptCount)
+		assert.False(t, isCreationPending, "the removal's priority blocks the creation")
 
 		require.True(t, scenario.runUntil(func() bool { return pendingCount == 0 }, time.Minute))
 		require.Nil(t, scenario.serveSealChange(gateway, scenario.newSealRequest(makeKeySpan(8, 9)), false), "the priority has expired")
 		scenario.requireSealChange(removal.Span, true) // The history lacks the calls above.
+	})
+}
+
+func TestPriorityOfAnAbandonedRemovalDelaysOnlyOverlappingPurgesWithoutPriority(t *testing.T) {
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, removal := scenario.t, scenario.newSealRequest(makeKeySpan(1, 9))
+		removal.Fence = scenario.issueFence(gateway, removal.Span)
+		scenario.requireSealChange(removal.Span, false)
+		for range 2 {
+			require.Equal(t, pb.ErrorCode_ERROR_CODE_STALE_FENCE, scenario.serveSealChange(gateway, removal, true).GetCode())
+		}
+		gateway.process.Post(func() { gateway.node.Coordinator.SetSealPriority(scenario.makeSealedPurge("", 2), true) })
+		scenario.runFor(100 * time.Millisecond)
+		isDelayed := func(keyIndexes ...int) bool {
+			startTime, write := scenario.getTime(), scenario.makeSealedPurge("", keyIndexes...)
+			write.Purge.Fence = scenario.issueFence(gateway, write.RangeDeletes...)
+			require.Nil(t, scenario.serveWrite(gateway, write).Error)
+			return scenario.getTime()-startTime > time.Second
+		}
+		require.False(t, isDelayed(9), "another span")
+		require.False(t, isDelayed(2), "a purge with priority")
+		require.True(t, isDelayed(0, 8), "only the second shard overlaps the removal")
+		scenario.requireSealChange(makeKeySpan(0, 10), true) // The history lacks the calls above.
 	})
 }

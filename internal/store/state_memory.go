@@ -1,12 +1,16 @@
 package store
 
 import (
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // maxUnpublishedStateBytes bounds the deduplication results and tombstones that a replica's next checkpoint or split writes anew.
 const maxUnpublishedStateBytes = 4 << 20
+
+// userShareDivisor gives the part of a shard's equal share of the tombstone budget that each user can always take.
+const userShareDivisor = 8
 
 // stateMemory describes the deduplication results and tombstones of all replicas. They cannot be evicted,
 // so they take up to an eighth of the block cache, and then up to three quarters of the write buffers.
@@ -51,10 +55,20 @@ func (store *Store) setMemoryLimits(replicaCount int64) {
 		limits := replica.MemoryLimits{CrossShardOperationCount: budgets.CrossShardOperationCount}
 		if budgets.TombstoneBytes > 0 {
 			usedBytes, _ := local.replica.GetMachine().GetTree().EstimateTombstoneBytes()
-			limits.TombstoneBytes = max(usedBytes+freeBytes, budgets.TombstoneBytes/replicaCount)
+			shareBytes := budgets.TombstoneBytes / replicaCount
+			limits.TombstoneBytes, limits.UserTombstoneBytes = max(usedBytes+freeBytes, shareBytes), shareBytes/userShareDivisor
 		}
 		local.replica.SetMemoryLimits(limits)
 	}
+}
+
+// CheckTombstoneMemory returns why the shard's leader, which is this node, would refuse the range deletes of write, or nil.
+func (store *Store) CheckTombstoneMemory(id identity.ShardID, write *pb.WriteRequest) *pb.Error {
+	target, failure := store.findReplica(id)
+	if failure == nil {
+		_, failure = target.CheckTombstoneMemory(write)
+	}
+	return failure
 }
 
 // getBufferBudget returns the present limit of the write buffers. It is safe for concurrent use.

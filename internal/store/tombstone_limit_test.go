@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestTombstonesStayWithinTheNodesMemory(t *testing.T) {
@@ -65,10 +63,9 @@ func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) 
 	for range neighborPurgeCount {
 		require.Nil(t, sendPurge("acme", 16, boundBytes))
 	}
-	failure := sendPurge("beta", 17, 0)
-	if failure != nil {
-		require.ErrorContains(t, failure, "17 range deletes, above the limit of 16")
-	}
-	assert.Empty(knownbug.ExpectFailure(t, "neighbor-blocks-large-purge"), failure.GetMessage())
+	require.Nil(t, sendPurge("beta", 17, 0))
 	require.Nil(t, sendPurge("beta", 16, 0), "a small purge is exempt")
+	require.Nil(t, sendPurge("beta", 2000, 0), "small purges are charged to no user")
+	require.ErrorContains(t, sendPurge("acme", 50, boundBytes), "50 range deletes, above the limit of 16", "both tenants are one user")
+	require.Nil(t, sendPurge("beta", 500, 0), "short bounds are exempt")
 }

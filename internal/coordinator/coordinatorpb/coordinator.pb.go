@@ -67,6 +67,10 @@ type ShardRequest struct {
 	ScanVersions *tidemarkpb.ScanVersionsRequest `protobuf:"bytes,42,opt,name=scan_versions,json=scanVersions,proto3" json:"scan_versions,omitempty"`
 	// Start, renew or end the priority of a change of seals.
 	SetSealPriority *SealPriority `protobuf:"bytes,43,opt,name=set_seal_priority,json=setSealPriority,proto3" json:"set_seal_priority,omitempty"`
+	// Fail while a removal has priority over this purge with a seal.
+	CheckPurgePriority *SealPriority `protobuf:"bytes,44,opt,name=check_purge_priority,json=checkPurgePriority,proto3" json:"check_purge_priority,omitempty"`
+	// Fail if the leader would refuse the range deletes of this write for the memory of their tombstones.
+	CheckTombstoneMemory *tidemarkpb.WriteRequest `protobuf:"bytes,45,opt,name=check_tombstone_memory,json=checkTombstoneMemory,proto3" json:"check_tombstone_memory,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
@@ -257,6 +261,20 @@ func (x *ShardRequest) GetScanVersions() *tidemarkpb.ScanVersionsRequest {
 func (x *ShardRequest) GetSetSealPriority() *SealPriority {
 	if x != nil {
 		return x.SetSealPriority
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetCheckPurgePriority() *SealPriority {
+	if x != nil {
+		return x.CheckPurgePriority
+	}
+	return nil
+}
+
+func (x *ShardRequest) GetCheckTombstoneMemory() *tidemarkpb.WriteRequest {
+	if x != nil {
+		return x.CheckTombstoneMemory
 	}
 	return nil
 }
@@ -885,7 +903,8 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x9f\t\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xc9\n" +
+	"\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -913,7 +932,9 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"list_seals\x18) \x01(\v2\x11.tidemark.v1.SpanR\tlistSeals\x12E\n" +
 	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12Q\n" +
-	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12M\n" +
+	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12W\n" +
+	"\x14check_purge_priority\x18, \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x12checkPurgePriority\x12O\n" +
+	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x12M\n" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
@@ -994,12 +1015,13 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_goTypes = []any{
 	(*tidemarkpb.RequestId)(nil),            // 12: tidemark.v1.RequestId
 	(*tidemarkpb.Span)(nil),                 // 13: tidemark.v1.Span
 	(*tidemarkpb.ScanVersionsRequest)(nil),  // 14: tidemark.v1.ScanVersionsRequest
-	(*tidemarkpb.SealChange)(nil),           // 15: tidemark.v1.SealChange
-	(*tidemarkpb.Error)(nil),                // 16: tidemark.v1.Error
-	(*tidemarkpb.Route)(nil),                // 17: tidemark.v1.Route
-	(*tidemarkpb.Response)(nil),             // 18: tidemark.v1.Response
-	(*storepb.VoterReport)(nil),             // 19: tidemark.store.v1.VoterReport
-	(*tidemarkpb.ScanVersionsResponse)(nil), // 20: tidemark.v1.ScanVersionsResponse
+	(*tidemarkpb.WriteRequest)(nil),         // 15: tidemark.v1.WriteRequest
+	(*tidemarkpb.SealChange)(nil),           // 16: tidemark.v1.SealChange
+	(*tidemarkpb.Error)(nil),                // 17: tidemark.v1.Error
+	(*tidemarkpb.Route)(nil),                // 18: tidemark.v1.Route
+	(*tidemarkpb.Response)(nil),             // 19: tidemark.v1.Response
+	(*storepb.VoterReport)(nil),             // 20: tidemark.store.v1.VoterReport
+	(*tidemarkpb.ScanVersionsResponse)(nil), // 21: tidemark.v1.ScanVersionsResponse
 }
 var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	10, // 0: tidemark.coordinator.v1.ShardRequest.request:type_name -> tidemark.v1.Request
@@ -1010,27 +1032,29 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	13, // 5: tidemark.coordinator.v1.ShardRequest.list_seals:type_name -> tidemark.v1.Span
 	14, // 6: tidemark.coordinator.v1.ShardRequest.scan_versions:type_name -> tidemark.v1.ScanVersionsRequest
 	3,  // 7: tidemark.coordinator.v1.ShardRequest.set_seal_priority:type_name -> tidemark.coordinator.v1.SealPriority
-	6,  // 8: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
-	4,  // 9: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
-	13, // 10: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
-	12, // 11: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
-	15, // 12: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
-	13, // 13: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
-	16, // 14: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
-	17, // 15: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
-	18, // 16: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
-	19, // 17: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
-	13, // 18: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
-	20, // 19: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	12, // 20: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 21: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	5,  // 22: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	17, // 23: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	3,  // 8: tidemark.coordinator.v1.ShardRequest.check_purge_priority:type_name -> tidemark.coordinator.v1.SealPriority
+	15, // 9: tidemark.coordinator.v1.ShardRequest.check_tombstone_memory:type_name -> tidemark.v1.WriteRequest
+	6,  // 10: tidemark.coordinator.v1.ShardRequest.has_version_of:type_name -> tidemark.coordinator.v1.CommittedWrite
+	4,  // 11: tidemark.coordinator.v1.ShardRequest.relay:type_name -> tidemark.coordinator.v1.Relay
+	13, // 12: tidemark.coordinator.v1.PreparedPutQuery.spans:type_name -> tidemark.v1.Span
+	12, // 13: tidemark.coordinator.v1.ResultQuery.id:type_name -> tidemark.v1.RequestId
+	16, // 14: tidemark.coordinator.v1.ResultQuery.seal_change:type_name -> tidemark.v1.SealChange
+	13, // 15: tidemark.coordinator.v1.SealPriority.spans:type_name -> tidemark.v1.Span
+	17, // 16: tidemark.coordinator.v1.ShardResponse.error:type_name -> tidemark.v1.Error
+	18, // 17: tidemark.coordinator.v1.ShardResponse.routes:type_name -> tidemark.v1.Route
+	19, // 18: tidemark.coordinator.v1.ShardResponse.response:type_name -> tidemark.v1.Response
+	20, // 19: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
+	13, // 20: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
+	21, // 21: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
+	12, // 22: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 23: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	5,  // 24: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	18, // 25: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }
