@@ -169,8 +169,9 @@ It elects leaders without the missing nodes. That is safe only if no node that a
 restored from a backup or snapshot, or otherwise lost synced data. A reboot or power loss is safe.
 If a missing node can return, start it instead: the shards then recover by themselves, without risk.`
 
-const dataLossRisk = `RISK: nodes %v are known to have lost data. The writes and purges that only they and the missing
-nodes had logged are lost for good: rows can disappear, and purged rows can return.
+const dataLossRisk = `RISK: nodes %v are known to have lost data, or may be on disks from before the cluster grew.
+The writes and purges that only they and the missing nodes had logged are lost for good:
+rows can disappear, and purged rows can return.
 If a file of theirs was only absent, put it back first: until this recovery they keep the log that depends on it.`
 
 const discardedShardsRisk = `RISK: the nodes that answer have lost the splits that created shards %v. Those shards are

@@ -82,7 +82,7 @@ func (cluster *testCluster) createNode(founding *directory.Founding, seed *direc
 	created.config = node.Config{
 		Identity: node.Identity{ClusterID: 77, NodeID: created.id}, Founding: founding, Seed: seed, Zone: getZone(index),
 		DataDirectory: "data", Budgets: &budgets, History: testHistory, ErasureDeadline: erasureDeadline, Tuning: cluster.tuning,
-		FS: created.disk, Witness: &raftlog.MemoryWitness{}, Logger: cluster.newLogger(created.id),
+		FS: created.disk, Witness: &raftlog.MemoryWitness{}, Logger: cluster.newLogger(created.id), JoinAddressCount: len(founding.GetFounders()),
 		OnFailure: func(err error) {
 			created.failure = err
 			created.process.Kill()

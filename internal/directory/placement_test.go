@@ -126,6 +126,10 @@ func TestPreSplitContinuesUnderANewDirectoryLeader(t *testing.T) {
 func TestSmallClusterGrowsToFiveVoters(t *testing.T) {
 	cluster := newTestCluster(t, 1, directory.Tuning{})
 	cluster.writeRows(10)
+	founder := cluster.nodes[0]
+	cluster.killNodes(founder)
+	founder.config.JoinAddressCount = placement.ReplicationFactor
+	require.NoError(t, cluster.startNode(founder))
 	cluster.addNodes(5)
 	cluster.waitUntil("each shard has five voters", time.Minute, func() bool { return cluster.isFullyReplicated(2) })
 	cluster.killNodes(cluster.nodes[0])

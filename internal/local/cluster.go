@@ -32,6 +32,8 @@ const (
 	stateFileName = "cluster.json"
 	splitFileName = "split-keys.txt"
 	formatVersion = 1
+	// maxFixedNodeCount is the length of the longest --join that admits no other node.
+	maxFixedNodeCount = 2
 )
 
 // Options describes a cluster. For an existing cluster, zero values keep the stored ones.

@@ -72,7 +72,38 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 // StartNodes starts those of nodes that are down, and waits until all of them are ready.
+// If one of them outgrows a list of one or two --join addresses, it first restarts the cluster with a longer list.
 func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
+	listedCount := len(cluster.state.JoinAddresses)
+	isUnlisted := func(node *Node) bool { return node.ID == 0 && slices.Index(cluster.Nodes, node) >= listedCount }
+	if listedCount <= maxFixedNodeCount && slices.ContainsFunc(nodes, isUnlisted) {
+		if err := cluster.extendJoinAddresses(ctx); err != nil {
+			return err
+		}
+	}
+	return cluster.startReadyNodes(ctx, nodes)
+}
+
+// extendJoinAddresses runs the members with the short list first. Only with that list do they recover from a reboot,
+// and their witnesses then cover the restart.
+func (cluster *Cluster) extendJoinAddresses(ctx context.Context) error {
+	members := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *Node) bool {
+		return node.ID == 0 && !slices.Contains(cluster.state.JoinAddresses, node.Address)
+	})
+	if err := cluster.startReadyNodes(ctx, members); err != nil {
+		return err
+	}
+	if err := cluster.Stop(ctx); err != nil {
+		return err
+	}
+	cluster.state.JoinAddresses = cluster.GetEndpoints()[:min(founderCount, len(cluster.Nodes))]
+	if err := cluster.writeState(); err != nil {
+		return err
+	}
+	return cluster.startReadyNodes(ctx, members)
+}
+
+func (cluster *Cluster) startReadyNodes(ctx context.Context, nodes []*Node) error {
 	for _, node := range nodes {
 		if err := cluster.StartProcess(node); err != nil {
 			return err

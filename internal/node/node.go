@@ -42,6 +42,8 @@ type Config struct {
 	DataDirectory string
 	// IsInitialized is set once a Start has succeeded. The node's tables and log must then exist.
 	IsInitialized bool
+	// JoinAddressCount is described in replica.HostOptions.
+	JoinAddressCount int
 
 	// MemoryBytes is divided into the store's budgets, unless Budgets is set.
 	MemoryBytes int64
@@ -133,7 +135,7 @@ func Start(config Config) (*Node, error) {
 
 func (node *Node) makeStoreOptions(config Config) store.Options {
 	options := store.Options{
-		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized,
+		ClusterID: config.Identity.ClusterID, IsInitialized: config.IsInitialized, JoinAddressCount: config.JoinAddressCount,
 		NodeID: config.Identity.NodeID, DataDirectory: config.DataDirectory, Budgets: store.DivideMemory(config.MemoryBytes),
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Loop: config.Loop, Executor: config.Executor, FS: config.FS, Clock: config.Clock, Transport: config.Transport,

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -171,7 +172,7 @@ func (replica *Replica) Split(keys [][]byte, shardIDs []identity.ShardID, done f
 // AddReplica adds a learner on node, in place of any other learner. The leader then makes it a voter
 // and removes replaces, which may be zero. done runs when the learner is added.
 func (replica *Replica) AddReplica(generation uint64, node identity.NodeID, replaces identity.ReplicaID, done func(*pb.Error)) {
-	failure := replica.checkDescriptorChange()
+	failure := cmp.Or(replica.checkDescriptorChange(), replica.CheckGrowth())
 	descriptor := replica.state.Descriptor
 	switch {
 	case failure != nil:
@@ -242,6 +243,8 @@ func (leadership *leadership) advanceMembership() {
 		if replica.host.Loop.GetMonotonicTime()-progress.liveTime >= learnerTimeout {
 			leadership.removeLearner(ignoreFailure)
 		}
+	case replica.CheckGrowth() != nil: // Another leader or process has added the learner.
+		leadership.removeLearner(ignoreFailure)
 	case progress.isVerified && progress.MatchIndex >= leadership.tickCommitIndex:
 		leadership.enterJointConfiguration(learner, ignoreFailure)
 	}

@@ -157,7 +157,7 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 }
 
 func (driver *rejoinDriver) hasLostData() bool {
-	return !driver.IsIntact() && driver.replica.host.Listener.HasLostData(driver.replica)
+	return !driver.IsIntact() && (driver.replica.host.Listener.HasLostData(driver.replica) || driver.replica.mayHaveMissedGrowth())
 }
 
 // getVoterConfiguration returns the descriptor whose voters decide an election.

@@ -18,7 +18,7 @@ type Status struct {
 	Term                           uint64
 	IsLeader, IsVerified, IsIntact bool
 	Incarnation                    rejoin.Incarnation
-	// HasLostData is set from a known loss of acknowledged data until the replica is verified.
+	// HasLostData is set from a known loss of acknowledged data, or a possible one that no voter could reveal, until the replica is verified.
 	HasLostData bool
 	// WaitReason says why the replica does not serve. It is empty if it does.
 	WaitReason                                            string
@@ -95,6 +95,8 @@ func (replica *Replica) getWaitReason() string {
 		return ""
 	case state == rejoin.Admitted:
 		return "catching up after a restart"
+	case replica.rejoin.hasLostData() && !replica.host.Listener.HasLostData(replica):
+		return WaitReasonPossibleGrowth
 	case replica.rejoin.hasLostData():
 		return "has lost data, to corruption or an old copy of its disk; waiting for a leader or for voters that have not"
 	}

@@ -63,6 +63,10 @@ func (service *formationService) Join(ctx context.Context, request *pb.JoinReque
 		return nil, status.Error(codes.Unavailable, "the node is starting")
 	}
 	registration, err := callOnLoop(ctx, service.server, func(done func(*directory.Registration, *pb.Error)) {
+		if failure := service.server.node.Store.CheckGrowth(); failure != nil {
+			done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", failure.Message)) // The caller waits for that restart.
+			return
+		}
 		service.server.node.Directory.Register(request.Token, request.Address, request.Zone, request.MaxVersion, done)
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/replica"
 )
 
 // The founders return without witnesses on disks from before the cluster grew to five, while the other nodes are down.
@@ -52,7 +53,70 @@ func TestFoundersOnDisksFromBeforeGrowthServeNoDeletedRow(t *testing.T) {
 			for client := pb.NewKeyValueClient(dialNode(t, founders[0])); response == nil && ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				response, _ = client.Get(ctx, &pb.GetRequest{Key: key})
 			}
-			assert.Nil(knownbug.ExpectFailure(t, "former-sole-voter-serves"), response.GetRow(), "a latest read returned a deleted row")
+			require.Nil(t, response.GetRow(), "a latest read returned a deleted row")
+
+			require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
+			for _, node := range founders {
+				response, err := pb.NewKeyValueClient(dialNode(t, node)).Get(t.Context(), &pb.GetRequest{Key: key})
+				require.NoError(t, err)
+				require.Nil(t, response.Row)
+			}
 		})
 	}
+}
+
+func rebootNodes(t *testing.T, cluster *local.Cluster) {
+	require.NoError(t, errors.Join(cluster.Kill(), cluster.RemoveWitnesses()))
+}
+
+func TestSmallClusterRecoversFromARebootAndAdmitsNoNodeUntilItsListIsLonger(t *testing.T) {
+	t.Parallel()
+	for _, founderCount := range []int{1, 2} {
+		t.Run(fmt.Sprintf("%d founders", founderCount), func(t *testing.T) {
+			t.Parallel()
+			cluster := localtest.StartCluster(t, local.Options{NodeCount: founderCount})
+			rebootNodes(t, cluster)
+			require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
+			added, err := cluster.AddNodes(1)
+			require.NoError(t, err)
+			require.NoError(t, cluster.StartProcess(added[0]))
+			waitForPage(t, added[0], "/readyz", http.StatusServiceUnavailable, "more addresses in --join")
+
+			rebootNodes(t, cluster)
+			require.NoError(t, cluster.StartNodes(newStartContext(t), added...))
+			growCluster(t, cluster, 4-founderCount)
+		})
+	}
+}
+
+func TestRecoverStartsASoleNodeThatRebootedWithALongerList(t *testing.T) {
+	t.Parallel()
+	var unusedAddress string
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1, ConfigureProcess: func(node *local.Node, process *local.Process) {
+		setJoinAddresses(process, node.Address+unusedAddress)
+	}})
+	node, key := cluster.Nodes[0], []byte("key")
+	_, err := pb.NewKeyValueClient(dialNode(t, node)).Write(t.Context(), &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}})
+	require.NoError(t, err)
+	added, err := cluster.AddNodes(1)
+	require.NoError(t, err)
+	rebootNodes(t, cluster)
+	unusedAddress = "," + added[0].Address
+	require.NoError(t, cluster.StartProcess(node))
+
+	admin, request := pb.NewAdminClient(dialNode(t, node)), &pb.RecoverRequest{}
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		status, err := admin.GetClusterStatus(t.Context(), &pb.GetClusterStatusRequest{})
+		require.NoError(collect, err)
+		require.Len(collect, status.Shards, 1)
+		require.True(collect, status.Shards[0].NeedsRecovery && status.Directory.NeedsRecovery)
+		require.Contains(collect, status.Shards[0].Explanation, replica.WaitReasonPossibleGrowth)
+		request.Permits = []*pb.RecoveryPermit{status.Directory.RecoveryPermit, status.Shards[0].RecoveryPermit}
+	}, time.Minute, 20*time.Millisecond)
+	_, err = admin.Recover(t.Context(), request)
+	require.NoError(t, err)
+	require.NoError(t, cluster.WaitUntilAvailable(newStartContext(t)))
+	response, err := pb.NewKeyValueClient(dialNode(t, node)).Get(t.Context(), &pb.GetRequest{Key: key})
+	require.NoError(t, err)
+	require.NotNil(t, response.Row)
 }

@@ -45,6 +45,26 @@ func growCluster(t *testing.T, cluster *local.Cluster, addedCount int) {
 	}, 2*time.Minute, 50*time.Millisecond)
 }
 
+// startGrownCluster returns five nodes whose --join names only the founders, as in a cluster that an earlier release has grown.
+func startGrownCluster(t *testing.T, founderCount int) *local.Cluster {
+	var shortList string
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: founderCount, ConfigureProcess: func(_ *local.Node, process *local.Process) {
+		if shortList != "" {
+			setJoinAddresses(process, shortList)
+		}
+	}})
+	growCluster(t, cluster, 5-founderCount)
+	require.NoError(t, cluster.Stop(newStartContext(t)))
+	shortList = strings.Join(cluster.GetEndpoints()[:founderCount], ",")
+	require.NoError(t, cluster.StartNodes(newStartContext(t), cluster.Nodes...))
+	return cluster
+}
+
+func setJoinAddresses(process *local.Process, addresses string) {
+	index := slices.IndexFunc(process.Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--join=") })
+	process.Arguments[index] = "--join=" + addresses
+}
+
 func emptyNodes(t *testing.T, cluster *local.Cluster, nodes ...*local.Node) {
 	for _, node := range nodes {
 		require.NoError(t, errors.Join(node.Kill(), cluster.RemoveWitness(node), os.RemoveAll(node.DataDirectory)))
@@ -69,16 +89,14 @@ func requireRowSurvivesEmptiedFounders(t *testing.T, cluster *local.Cluster, fou
 
 func TestTwoEmptiedFoundersRejoinTheirCluster(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 2})
-	growCluster(t, cluster, 3)
+	cluster := startGrownCluster(t, 2)
 	requireRowSurvivesEmptiedFounders(t, cluster, cluster.Nodes[:2])
 }
 
 // The only node in --join loses its disk while the other members are down, and starts first.
 func TestEmptiedFounderWaitsForItsCluster(t *testing.T) {
 	t.Parallel()
-	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
-	growCluster(t, cluster, 4)
+	cluster := startGrownCluster(t, 1)
 	founder, key := cluster.Nodes[0], []byte("key")
 	_, err := pb.NewKeyValueClient(dialNode(t, founder)).Write(t.Context(), &pb.WriteRequest{Mutations: []*pb.Mutation{{Key: key}}})
 	require.NoError(t, err)
@@ -166,8 +184,7 @@ func TestNodeAtTheAddressOfAMemberFoundsNoCluster(t *testing.T) {
 	var joinsItself bool
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3, ConfigureProcess: func(node *local.Node, process *local.Process) {
 		if joinsItself {
-			index := slices.IndexFunc(process.Arguments, func(argument string) bool { return strings.HasPrefix(argument, "--join=") })
-			process.Arguments[index] = "--join=" + node.Address
+			setJoinAddresses(process, node.Address)
 		}
 	}})
 	node := cluster.Nodes[0]

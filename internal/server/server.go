@@ -260,7 +260,7 @@ func (server *Server) startNode(ctx context.Context, peerListener net.Listener, 
 		History: config.History, ErasureDeadline: config.ErasureDeadline,
 		Tuning: config.Tuning, Loop: server.loop, Executor: executor, FS: fileSystem, Clock: server.clock, Transport: network,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: server.logger,
-		OnFailure: server.failNode, IsInitialized: stored.IsInitialized,
+		OnFailure: server.failNode, IsInitialized: stored.IsInitialized, JoinAddressCount: len(config.JoinAddresses),
 	}
 	if config.Hooks.WrapClock != nil {
 		nodeConfig.Loop = skewedLoop{server.loop, timeSource}

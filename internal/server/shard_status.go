@@ -10,6 +10,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	replicapkg "github.com/wilvane/tidemark/internal/replica"
 	"github.com/wilvane/tidemark/internal/replica/rejoin"
 	"github.com/wilvane/tidemark/internal/routing"
 )
@@ -136,6 +137,7 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	shard := &pb.ShardStatus{Route: &pb.Route{Shard: descriptor, Term: route.GetTerm()}}
 	var voterCount int
 	var waitReasons []string
+	isEveryLossUncertain := len(lossNodeIDs) == 0
 	nodeIDsByDiskFault := map[string][]uint32{}
 	for _, replica := range descriptor.GetReplicas() {
 		if !replica.IsVoter() {
@@ -160,6 +162,7 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 		}
 		if report.HasLostData {
 			shard.DataLossNodeIds = append(shard.DataLossNodeIds, uint32(nodeID))
+			isEveryLossUncertain = isEveryLossUncertain && report.WaitReason == replicapkg.WaitReasonPossibleGrowth
 		}
 		if report.IsLeader && report.Route.Term >= route.Term {
 			shard.Route.LeaderNodeId = uint32(nodeID)
@@ -191,10 +194,12 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	switch {
 	case voterCount == 0:
 		reasons = append(reasons, "no node that answers knows this shard's replicas")
-	case !hasQuorum && hasLostQuorum:
+	case !hasQuorum && hasLostQuorum && !isEveryLossUncertain:
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone; they first need a copy, and that needs the directory")
 	case !hasQuorum:
 		reasons = append(reasons, fmt.Sprintf("no quorum: %d of %d voters answer", voterCount-len(shard.MissingNodeIds), voterCount))
+	case shard.NeedsRecovery && hasLostQuorum && isEveryLossUncertain:
+		reasons = append(reasons, replicapkg.WaitReasonPossibleGrowth)
 	case shard.NeedsRecovery && hasLostQuorum:
 		reasons = append(reasons, "too many voters have lost data, so acknowledged writes may be gone, and an election needs 'tidemark recover'")
 	case shard.NeedsRecovery:
@@ -209,7 +214,7 @@ func summarizeShard(route *pb.Route, reports shardReports, lossNodeIDs []uint32,
 	if len(shard.MissingNodeIds) > 0 {
 		reasons = append(reasons, "missing on "+formatNodes(shard.MissingNodeIds))
 	}
-	if len(shard.DataLossNodeIds) > 0 {
+	if len(shard.DataLossNodeIds) > 0 && !isEveryLossUncertain {
 		reasons = append(reasons, "data lost on "+formatNodes(shard.DataLossNodeIds))
 	}
 	if len(shard.UnverifiedNodeIds) > 0 {

@@ -67,7 +67,10 @@ type parameters struct {
 	// requestLifetime is how long a write can be retried, unless it is zero. The clients' clocks are late by the rest.
 	requestLifetime time.Duration
 	// exitDelay is how long a node keeps running after a fatal error.
-	exitDelay                                                                time.Duration
+	exitDelay time.Duration
+	// growthDelay is when the operator begins to let one or two founders add voters.
+	growthDelay time.Duration
+
 	maxSplitCount, missingFounderCount, largeWriteCount, extraRoundCount     int
 	damagesFinalDisks, hasFaultyMinority, hasLargeClockErrors, hasWideWrites bool
 }

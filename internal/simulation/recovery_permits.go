@@ -19,8 +19,13 @@ func (cluster *cluster) allowRecovery() {
 }
 
 func (cluster *cluster) runRecoverCommand() {
+	cluster.permitRecoveries(cluster.listShards(), cluster.runRecoverCommand)
+}
+
+// permitRecoveries runs `tidemark recover` for those of shards that wait, and then calls done.
+func (cluster *cluster) permitRecoveries(shards []*shardReplicas, done func()) {
 	var permits []*pb.RecoveryPermit
-	for _, shard := range cluster.listShards() {
+	for _, shard := range shards {
 		reports := map[identity.NodeID]*pb.ReplicaStatus{}
 		for id, info := range shard.infos {
 			reports[id] = info.MakeReport()
@@ -37,6 +42,6 @@ func (cluster *cluster) runRecoverCommand() {
 				running.Loop.Post(func() { running.Store.PermitRecovery(permit) })
 			}
 		}
-		cluster.runRecoverCommand()
+		done()
 	})
 }

@@ -36,13 +36,17 @@ func runScenario(t *testing.T, configure func(*parameters), script func(*scenari
 	}
 }
 
-// startScenario returns a healthy cluster.
-func startScenario(t *testing.T, seed uint64, configure func(*parameters)) *scenario {
-	cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
-	cluster.parameters = parameters{
+func getScenarioParameters() parameters {
+	return parameters{
 		machineCount: founderCount, shardCount: 1, keyCount: 10, budgets: store.DivideMemory(64 << 20),
 		historyDuration: longHistory, erasureDeadline: 6 * longHistory, repairDelay: time.Hour, clockResolution: 1,
 	}
+}
+
+// startScenario returns a healthy cluster.
+func startScenario(t *testing.T, seed uint64, configure func(*parameters)) *scenario {
+	cluster := newCluster(Options{Seed: seed, Log: getEventWriter()})
+	cluster.parameters = getScenarioParameters()
 	if configure != nil {
 		configure(&cluster.parameters)
 	}

@@ -205,6 +205,14 @@ func (store *Store) AddReplica(id identity.ShardID, generation uint64, node iden
 	}
 }
 
+// CheckGrowth reports why this node's replica of the directory shard admits no other node.
+func (store *Store) CheckGrowth() *pb.Error {
+	if target, failure := store.findReplica(identity.DirectoryShardID); failure == nil {
+		return target.CheckGrowth()
+	}
+	return nil
+}
+
 // PrepareToLead indexes the write buffers of the given shards, which their first reads would otherwise
 // wait for, and then calls done.
 func (store *Store) PrepareToLead(ids []identity.ShardID, done func()) {
