@@ -16,4 +16,4 @@ Knowing a leader is not enough: a deposed one may lack committed entries.
 Five processes now repair the node in 3 s, in 2 of 2 runs.
 
 **Cost.** On a disk below its reserve, the kept files can go before the node has its own copy of every entry, as they already did for a snapshot.
-They still stay while any shard of the node has no leader. The copy itself [still needs room](bug-one-bit-refuses-start.md).
+They still stay while any shard of the node has no leader. [A later fix](bug-one-bit-refuses-start.md) removed the copy itself.

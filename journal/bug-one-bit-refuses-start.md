@@ -1,24 +1,33 @@
-# One flipped bit keeps a node on a tight disk down
+# One flipped bit kept a node on a tight disk down
 
-State: open
+State: fixed
 
 A model tester of the log's repair flipped one bit in the last segment of one node of five. Its log had 143 MiB, and its disk had 160 MiB free and accepted puts. Every start
-exited and asked for 170 MiB, although four peers served every shard. `c2d327b` repaired the node in 1 s. No data is lost. The operator must add space or create `accept-data-loss`.
+exited and asked for 170 MiB, although four peers served every shard. `c2d327b` repaired the node in 1 s. No data was lost.
 
-**Cause.** Since [the fix for tight disks](bug-set-aside-no-room.md), `raftlog.Open` refuses unless a copy of the intact entries fits beside a quarter of the disk's reserve.
-It decides before the node can learn that its peers have every entry.
+**Cause.** Since [the fix for tight disks](bug-set-aside-no-room.md), `raftlog.Open` refused unless a copy of the intact entries fitted beside a quarter of the disk's reserve.
+It decided before the node could learn that its peers had every entry.
 
-**Why it is open.** It was found too late for a change of the log's recovery, and none was tried. Cutting the log in place, or starting without the copy, would bring back the lost writes of that bug.
+**Fix.** Nothing is copied, and the check of the space is gone. A replica reads its entries in the segments that are set aside, and its log in the new generation continues after them.
+Each start joins the two again by index and term, which identify all earlier entries, so no file or field is new. A segment goes under the same conditions as before, and only once
+checkpoints cover the entries that are read from it. The others go at once, and so does its damaged end, because on a full disk a checkpoint may need that space.
 
-**Recommended design.** Copy nothing in the common case. Keep the valid prefix in place as part of the live log, and set aside only the damaged segment and those after it:
+The live log now depends on the old segments. If one is missing at a later start, that is a new loss: the live generation is set aside too, instead of being discarded for its gap.
+The same happens if a segment that returns would put old entries after live ones, because the index requires the order of the files.
 
-- The `.start` file names the last batch of the prefix, so that replay continues from that batch into the new generation. This changes the format.
-- The damaged segment is not truncated. The live log reads its valid part in place, and it is removed only when neither use needs it.
-- Entries of later runs are copied as now. Damage to an early segment leaves many, so a second step would index them in place, as `restoreSource` already does, and drop the copy altogether.
-- `TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite` and `TestInterruptedCopyContinuesInItsSpace` must still pass.
+**Rejected.** Naming the last valid batch in the `.start` file changes the format, and still copies the entries after the damage.
+Copying where there is room, and indexing elsewhere, would leave the rarer path almost untested.
 
-**Test.** `TestCorruptLogIsRepairedWithoutSpaceForACopy` is expected to fail.
+The first version requested that checkpoint at once. On the tester's disk it did not fit, and its attempts made the node refuse puts. It now waits until it fits above the reserve,
+the entries are older than the history, or the node needs their space.
 
-**In the simulation.** Seeds 11506, 15086 and 19202 at `bd95d2c` met this refusal on a disk that a fault had filled, and failed, because the error did not
-say that space was the cause. It now wraps `ENOSPC`, like every other start on a full disk. The simulation accepts those, and requires the node to start
-and catch up once the space returns. So the random seeds do not detect this bug; only the test above does.
+**A weakened check, undone.** Seeds 11506, 15086 and 19202 had failed on the refusal. `d7e5145` made it wrap `ENOSPC`, which the simulation accepts. That error is gone, so a start may again
+fail only if a file operation does. With 128 and 0 bytes free, the first and third seeds still cannot create a segment or `data-loss` until the space returns. A start with an intact log needs a new segment too.
+
+**Tests.** `TestCorruptLogIsRepairedWithoutSpaceForACopy` failed before. So did `TestNodeWithACorruptLogStartsOnAFullDisk`, which has the schedules of the three seeds with 32 KiB free.
+`TestSegmentsThatAreDamagedAndPutBackLoseNoEntry` removes, corrupts and returns segments of every generation, with crashes in the starts.
+Two tests that required the refusal now require a start that loses nothing, and the one for `accept-data-loss` checks the kept entries instead of the cut.
+On five processes, the tester's node is repaired in 1 s.
+
+**Cost.** The removal of the old segments, and so erasure, also waits for one checkpoint of each replica, and truncates its log. Until then, damage to those segments is damage to the log.
+`tidemark debug log` does not list their entries. No time was measured.

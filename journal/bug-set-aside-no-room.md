@@ -17,5 +17,5 @@ Starting with a warning was rejected: `recover --yes` would still have lost the 
 `TestInterruptedCopyContinuesInItsSpace` and `TestAcceptedLossCutsALogWithoutSpaceForACopy` all failed before. Five processes now lose nothing at either size.
 
 **Cost.** A node with a damaged log stays down until an operator acts, unless its free space holds that log plus a quarter of the disk reserve.
-One flipped bit on one node of five is enough, on a disk that still accepts puts, where `c2d327b` repaired itself: see [the open bug](bug-one-bit-refuses-start.md).
+One flipped bit on one node of five is enough, on a disk that still accepts puts, where `c2d327b` repaired itself: [a later fix](bug-one-bit-refuses-start.md) removed the copy and the refusal, and changed these tests.
 A copy that fitted could also [leave no room to catch up](bug-copy-fills-disk.md). The start that finds the damage reads the log once more. No time was measured.

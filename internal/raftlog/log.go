@@ -7,6 +7,7 @@ package raftlog
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -45,12 +46,10 @@ type Options struct {
 	// OnDataLoss, if not nil, runs in Open when synced batches are known to be missing, before any
 	// file changes. Its error fails Open.
 	OnDataLoss func(cause error) error
-	// IsRestorable reports whether a replica may still lack entries of a log that was set aside. It and the next two are required with OnDataLoss.
+	// IsRestorable reports whether a replica may still lack entries of a log that was set aside. It and the next are required with OnDataLoss.
 	IsRestorable func(GroupKey) bool
 	// GetCheckpointIndex returns the applied index of a replica's checkpoint, or zero.
 	GetCheckpointIndex func(GroupKey) uint64
-	// CheckCopySpace runs before Open copies byteCount bytes of such a log. Without space or an error, Open gives up those entries.
-	CheckCopySpace func(byteCount uint64) (hasSpace bool, err error)
 }
 
 // GroupKey identifies one replica's log.
@@ -109,6 +108,10 @@ type Log struct {
 	// setAsideNames are the files of the earlier generations.
 	setAsideNames     []string
 	setAsideTimestamp hlc.Timestamp
+	// setAsideSegments are those of them that have a valid batch, by number. Groups read their entries in place.
+	setAsideSegments map[uint64]*segment
+	// uncutSegments are those whose valid batches may be followed by others that cannot be read.
+	uncutSegments []SegmentSummary
 
 	// batches are not yet durable. The first is being written if isWriting is set.
 	batches           []*batch
@@ -248,7 +251,8 @@ func (log *Log) GetPinningGroups() []Pin {
 	}
 	var pins []Pin
 	for _, group := range log.groups {
-		if count := group.countEntriesBefore(position{segment: log.segments[oldest].header.Number + 1}); count > 0 {
+		number := log.segments[oldest].header.Number
+		if count := group.countEntriesBefore(position{segment: number + 1}); count > 0 && group.slots[count-1].segment == number {
 			pins = append(pins, Pin{group.key, group.baseIndex + uint64(count)})
 		}
 	}
@@ -326,6 +330,9 @@ func (log *Log) Close() error {
 	var err error
 	for _, segment := range slices.Concat(log.segments, log.spares) {
 		err = errors.Join(err, segment.closeFile())
+	}
+	for _, number := range slices.Sorted(maps.Keys(log.setAsideSegments)) {
+		err = errors.Join(err, log.setAsideSegments[number].closeFile())
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -44,20 +45,29 @@ func (log *Log) recoverFiles() error {
 		return err
 	}
 	log.stats.Corruption, log.stats.HadTornTail = summary.Corruption, summary.HasTornTail
-	if cause := log.findDataLoss(summary); cause != nil && log.options.OnDataLoss != nil {
-		isSetAside, err := log.shouldSetAside(live)
+	var sources []*restoreSource
+	for _, earlier := range generations[:len(generations)-1] {
+		source, err := log.readGeneration(earlier)
+		if err != nil {
+			return err
+		}
+		sources = append(sources, source)
+	}
+	if cause := cmp.Or(log.findDataLoss(summary), log.restoreGroups(sources)); cause != nil && log.options.OnDataLoss != nil {
+		source, err := log.readGeneration(live)
 		if err != nil {
 			return fmt.Errorf("%w; %w", cause, err)
 		}
 		if err := log.options.OnDataLoss(cause); err != nil {
 			return err
 		}
-		if isSetAside {
-			if live, err = log.startGeneration(live); err != nil {
-				return err
-			}
-			log.clearReplay()
-			generations, summary = append(generations, live), &Summary{obsoleteNames: live.names}
+		if live, err = log.startGeneration(live); err != nil {
+			return err
+		}
+		log.clearReplay()
+		sources, summary = append(sources, source), &Summary{obsoleteNames: live.names}
+		if err := log.restoreGroups(sources); err != nil {
+			return err
 		}
 	}
 	log.checkWitness(summary)
@@ -71,16 +81,16 @@ func (log *Log) recoverFiles() error {
 		}
 		nextNumber = recovered.Number + 1
 	}
-	// The new segment makes the new lineage, and the IsVerified flags that checkWitness cleared, durable.
+	if err := log.adoptSources(sources); err != nil {
+		return err
+	}
+	// The new segment makes the new lineage, the restored groups, and the IsVerified flags that checkWitness cleared, durable.
 	log.lastSequence = summary.getLastSequence()
 	if len(summary.Segments) == 0 && log.options.Witness != nil { // The witness then reveals a return of the replaced log.
 		_, log.lastSequence = log.options.Witness.Load()
 	}
 	log.startSegment(nextNumber, nil)
-	if err := log.writeBatchesDurably(); err != nil {
-		return err
-	}
-	return log.restoreGenerations(generations[:len(generations)-1])
+	return log.writeBatchesDurably()
 }
 
 // replayGeneration reads the valid prefix of replayed into the log's groups, and checks its owner. It changes no file.
@@ -219,8 +229,7 @@ func (log *Log) removeObsoleteFiles(names []string) error {
 	return nil
 }
 
-// adoptSegment opens a recovered segment and cuts off what follows its valid batches. It rewrites
-// the log's last batch: after a failed sync, the page cache can hold data that the disk never gets.
+// adoptSegment opens a recovered segment and cuts off what follows its valid batches.
 func (log *Log) adoptSegment(recovered SegmentSummary, isLast bool) error {
 	segment := log.getOrAddSegment(recovered.Number)
 	segment.header, segment.length = recovered.SegmentHeader, recovered.ValidBytes
@@ -237,11 +246,16 @@ func (log *Log) adoptSegment(recovered SegmentSummary, isLast bool) error {
 	if !isLast {
 		return segment.file.Sync()
 	}
+	return rewriteLastBatch(segment.file, recovered)
+}
+
+// rewriteLastBatch makes a recovered segment durable. After a failed sync, the page cache can hold data that the disk never gets.
+func rewriteLastBatch(file env.File, recovered SegmentSummary) error {
 	lastBatch := make([]byte, recovered.ValidBytes-recovered.lastBatchOffset)
-	if count, err := segment.file.ReadAt(lastBatch, recovered.lastBatchOffset); count < len(lastBatch) {
+	if count, err := file.ReadAt(lastBatch, recovered.lastBatchOffset); count < len(lastBatch) {
 		return err
 	}
-	return writeDurably(segment.file, lastBatch, recovered.lastBatchOffset)
+	return writeDurably(file, lastBatch, recovered.lastBatchOffset)
 }
 
 // WasRemoved reports whether the log held a removal of this group's key when it was opened. Segments retire in

@@ -4,31 +4,29 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
-	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
-	"github.com/wilvane/tidemark/internal/replica/raft"
 )
-
-// restoreChunkBytes bounds the entries that a copy holds in memory.
-const restoreChunkBytes = 4 << 20
 
 // restoreSource has the usable entries of a generation that is set aside. Gaps and corruption divide a generation into runs
 // of valid batches. Each run can be replayed alone, because a segment's first batch repeats the state of every group.
 type restoreSource struct {
-	// groups have slots in any of the runs, so only readEntries can read them.
-	groups          []*Group
+	generation
+	// groups has the most recent usable log of each replica. Its slots may be in any of the runs.
+	groups []*Group
+	// runGroups has the groups of every run, usable or not.
+	runGroups map[GroupKey][]*Group
+	// segments are the valid parts of all runs.
+	segments        []SegmentSummary
 	lowestTimestamp hlc.Timestamp
-	// intactSummary is nil unless the generation is one run of this node's segments.
-	intactSummary *Summary
-	filesByNumber map[uint64]env.File
+	// isIntact is set if the generation is one run of this node's segments.
+	isIntact bool
 }
 
 // readGeneration replays every run of replayed. It changes no file.
 func (log *Log) readGeneration(replayed generation) (*restoreSource, error) {
-	source := &restoreSource{lowestTimestamp: hlc.MaxTimestamp, filesByNumber: map[uint64]env.File{}}
+	source := &restoreSource{generation: replayed, runGroups: map[GroupKey][]*Group{}, lowestTimestamp: hlc.MaxTimestamp}
 	indexesByKey := map[GroupKey]int{}
 	for isFirstRun := true; ; isFirstRun = false {
 		run := &Log{options: log.options, groupsByKey: map[GroupKey]*Group{}}
@@ -37,10 +35,11 @@ func (log *Log) readGeneration(replayed generation) (*restoreSource, error) {
 			run.clearReplay()
 		} else if err != nil {
 			return nil, err
-		} else if isFirstRun && summary.Corruption == nil {
-			source.intactSummary = summary
+		} else {
+			source.isIntact = isFirstRun && summary.Corruption == nil
 		}
 		for _, group := range run.groups {
+			source.runGroups[group.key] = append(source.runGroups[group.key], group)
 			// Entries that continue neither an earlier run nor the checkpoint must not displace those that do.
 			isUsable := isFirstRun || group.baseIndex <= log.options.GetCheckpointIndex(group.key)
 			index, isFound := indexesByKey[group.key]
@@ -52,6 +51,7 @@ func (log *Log) readGeneration(replayed generation) (*restoreSource, error) {
 				indexesByKey[group.key], source.groups = len(source.groups), append(source.groups, group)
 			}
 		}
+		source.segments = append(source.segments, summary.Segments...)
 		for _, segment := range summary.Segments {
 			source.lowestTimestamp = min(source.lowestTimestamp, segment.LowestTimestamp)
 		}
@@ -76,103 +76,96 @@ func (group *Group) prependEntries(earlier *Group) (isJoined bool) {
 	return true
 }
 
+// prependRuns extends the group as far as the runs of sources reach. An index and a term identify
+// all entries before them, so the order of the runs does not matter.
+func (group *Group) prependRuns(sources []*restoreSource) {
+	for {
+		baseIndex := group.baseIndex
+		for _, source := range sources {
+			for _, earlier := range source.runGroups[group.key] {
+				group.prependEntries(earlier)
+			}
+		}
+		if group.baseIndex == baseIndex {
+			return
+		}
+	}
+}
+
 // isMoreRecentThan compares the last entries as a Raft election does.
 func (group *Group) isMoreRecentThan(other *Group) bool {
 	return cmp.Or(
 		cmp.Compare(group.getTerm(group.GetLastIndex()), other.getTerm(other.GetLastIndex())), cmp.Compare(group.GetLastIndex(), other.GetLastIndex())) > 0
 }
 
-// findRestoreIndex returns the index after which the live group needs the entries of source, if it needs any.
-func (log *Log) findRestoreIndex(source *Group) (previousIndex uint64, isNeeded bool) {
-	live := log.groupsByKey[source.key]
-	switch {
-	case !log.options.IsRestorable(source.key), live != nil && live.isMoreRecentThan(source):
-		return 0, false
-	case live == nil, live.baseIndex > max(source.baseIndex, log.options.GetCheckpointIndex(source.key)):
-		return source.baseIndex, true
-	case source.hasEntry(live.GetLastIndex(), live.getTerm(live.GetLastIndex())):
-		return live.GetLastIndex(), source.isMoreRecentThan(live)
+// restoreGroups gives the replayed groups the entries that they lack and sources have, in memory. Those entries always precede a
+// group's entries in the live generation. If that order would lose an entry, it returns why the live generation must be set aside.
+// The caller must then call countSlots, or clearReplay.
+func (log *Log) restoreGroups(sources []*restoreSource) (cause error) {
+	if len(sources) == 0 {
+		return nil
 	}
-	return source.baseIndex, true
-}
-
-// restoreGroups durably copies the entries of source that the live groups lack.
-func (log *Log) restoreGroups(source *restoreSource) error {
-	var byteCount int
-	for _, group := range source.groups {
-		if previousIndex, isNeeded := log.findRestoreIndex(group); isNeeded {
-			byteCount += group.GetEntryBytes(previousIndex+1, group.GetLastIndex()+1)
+	for _, group := range log.groups {
+		hasLiveEntries := len(group.slots) > 0
+		if group.prependRuns(sources); log.hasGap(group) && (hasLiveEntries || !log.options.IsRestorable(group.key)) {
+			return fmt.Errorf("the log of shard %d starts after index %d, and no segment that is set aside joins it to its checkpoint", group.key.ShardID, group.baseIndex)
 		}
 	}
-	if hasSpace, err := log.options.CheckCopySpace(uint64(byteCount)); !hasSpace {
-		return err
-	}
-	for _, group := range source.groups {
-		if previousIndex, isNeeded := log.findRestoreIndex(group); isNeeded {
-			if err := log.restoreGroup(source, group, previousIndex); err != nil {
-				return err
+	for _, source := range sources {
+		for _, restored := range source.groups {
+			if !log.options.IsRestorable(restored.key) {
+				continue
 			}
+			restored.prependRuns(sources)
+			switch live := log.groupsByKey[restored.key]; {
+			case live == nil, log.hasGap(live) && log.continuesCheckpoint(restored):
+			case !restored.isMoreRecentThan(live):
+				continue
+			case live.baseIndex < restored.baseIndex && live.hasEntry(restored.baseIndex, restored.baseTerm):
+				return fmt.Errorf("segments that are set aside continue the log of shard %d after index %d", live.key.ShardID, restored.baseIndex)
+			case log.hasGap(restored) && log.continuesCheckpoint(live):
+				continue
+			}
+			log.getOrCreateGroup(restored.key).replaceEntries(restored)
 		}
 	}
-	return log.writeBatchesDurably()
+	return nil
 }
 
-// restoreGroup replaces the entries of the live group after previousIndex with those of restored, a group of source.
-// The result is unverified, and keeps the later of the two terms.
-func (log *Log) restoreGroup(source *restoreSource, restored *Group, previousIndex uint64) error {
-	group := log.getOrCreateGroup(restored.key)
-	state := HardState{Term: group.state.Term, Vote: group.state.Vote, RejoinTimestamp: max(group.state.RejoinTimestamp, restored.state.RejoinTimestamp)}
+// hasGap reports whether entries are missing between the group's checkpoint, if it has one, and its first entry.
+func (log *Log) hasGap(group *Group) bool {
+	checkpointIndex := log.options.GetCheckpointIndex(group.key)
+	return checkpointIndex > 0 && group.baseIndex > checkpointIndex
+}
+
+// continuesCheckpoint reports whether the group has the entry after its checkpoint.
+func (log *Log) continuesCheckpoint(group *Group) bool {
+	checkpointIndex := log.options.GetCheckpointIndex(group.key)
+	return group.baseIndex <= checkpointIndex && checkpointIndex < group.GetLastIndex()
+}
+
+// replaceEntries gives the group the entries of restored. The result is unverified, and keeps the later of the two terms.
+func (group *Group) replaceEntries(restored *Group) {
+	state := HardState{
+		Term: group.state.Term, Vote: group.state.Vote, Commit: min(restored.state.Commit, restored.GetLastIndex()),
+		RejoinTimestamp: max(group.state.RejoinTimestamp, restored.state.RejoinTimestamp),
+	}
 	if restored.state.Term > state.Term {
 		state.Term, state.Vote = restored.state.Term, restored.state.Vote
 	}
-	group.isOpened = true
-	defer func() { group.isOpened = false }()
-	for {
-		entries, err := source.readEntries(restored, previousIndex+1)
-		if err != nil {
-			return err
-		}
-		record := Record{Key: restored.key, State: state, PreviousIndex: previousIndex, PreviousTerm: restored.getTerm(previousIndex)}
-		previousIndex += uint64(len(entries))
-		record.State.Commit = min(restored.state.Commit, previousIndex)
-		if group.writeRecord(&record, entries, source.lowestTimestamp); len(log.batches) > 1 || len(log.batches[0].buffer) >= restoreChunkBytes {
-			err = log.writeBatchesDurably()
-		}
-		if err != nil || previousIndex == restored.GetLastIndex() {
-			return err
-		}
-	}
+	group.state, group.baseIndex, group.baseTerm, group.slots = state, restored.baseIndex, restored.baseTerm, slices.Clone(restored.slots)
 }
 
-// readEntries reads the entries of group from firstIndex on, until they fill a chunk or a segment.
-func (source *restoreSource) readEntries(group *Group, firstIndex uint64) (entries []raft.Entry, err error) {
-	log, byteCount := group.log, int64(0)
-	for _, location := range group.slots[firstIndex-group.baseIndex-1:] {
-		file, segmentPath := source.filesByNumber[location.segment], log.getPath(location.segment, segmentSuffix)
-		if file == nil {
-			if file, err = log.options.FS.Open(segmentPath); err != nil {
-				return nil, err
-			}
-			source.filesByNumber[location.segment] = file
-		}
-		data := make([]byte, location.length)
-		if count, err := file.ReadAt(data, int64(location.offset)); count < len(data) {
-			return nil, fmt.Errorf("read %s: %w", segmentPath, err)
-		}
-		if computeChecksum(data) != location.checksum {
-			return nil, fmt.Errorf("read %s: %w: the entry at offset %d has changed", segmentPath, ErrCorruption, location.offset)
-		}
-		entries = append(entries, raft.Entry{Index: firstIndex + uint64(len(entries)), Term: location.term, Data: data})
-		if byteCount += int64(len(data) + raft.EntryOverheadBytes); byteCount >= min(restoreChunkBytes, log.options.SegmentBytes) {
-			break
+// countSlots computes the sizes of the groups and the entry counts of the segments again, after restoreGroups.
+func (log *Log) countSlots() {
+	for _, segment := range log.segments {
+		segment.entryCount = 0
+	}
+	for _, group := range log.groups {
+		group.entryBytes = 0
+		for _, location := range group.slots {
+			group.entryBytes += int64(location.length)
+			log.getSegment(location.segment).entryCount++
 		}
 	}
-	return entries, nil
-}
-
-func (source *restoreSource) closeFiles() (err error) {
-	for _, number := range slices.Sorted(maps.Keys(source.filesByNumber)) {
-		err = errors.Join(err, source.filesByNumber[number].Close())
-	}
-	return err
 }

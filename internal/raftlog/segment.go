@@ -73,6 +73,9 @@ func (segment *segment) closeFile() error {
 func (log *Log) getActiveSegment() *segment { return log.segments[len(log.segments)-1] }
 
 func (log *Log) getSegment(number uint64) *segment {
+	if len(log.segments) == 0 || number < log.segments[0].header.Number {
+		return log.setAsideSegments[number]
+	}
 	return log.segments[number-log.segments[0].header.Number]
 }
 

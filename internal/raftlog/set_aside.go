@@ -2,8 +2,8 @@ package raftlog
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 
@@ -11,8 +11,8 @@ import (
 )
 
 // A segment that is missing or incomplete may return, and the others may hold the last copy of a write. After a loss, Open
-// therefore sets the log aside, and starts a generation with higher segment numbers. Each Open then copies what an
-// earlier generation has beyond the live one, until the node has been repaired.
+// therefore sets the log aside, and starts a generation with higher segment numbers. Each Open then indexes what an
+// earlier generation has before or beyond the live one. Nothing is copied, so the repair needs no free space.
 
 const (
 	// startSuffix ends the name of an empty file whose number is the first of a generation.
@@ -60,19 +60,6 @@ func (listed generation) listSegmentNumbers() (numbers []uint64) {
 	return numbers
 }
 
-// shouldSetAside is false if a copy of live does not fit, and an operator has accepted that it is cut off in place.
-func (log *Log) shouldSetAside(live generation) (bool, error) {
-	source, err := log.readGeneration(live)
-	if err != nil {
-		return false, err
-	}
-	var byteCount int
-	for _, group := range source.groups {
-		byteCount += group.GetEntryBytes(0, group.GetLastIndex()+1)
-	}
-	return log.options.CheckCopySpace(uint64(byteCount))
-}
-
 // startGeneration durably ends previous. The new generation has its spares.
 func (log *Log) startGeneration(previous generation) (generation, error) {
 	// If every segment is absent, only the clock can give a number above theirs.
@@ -91,35 +78,47 @@ func (log *Log) startGeneration(previous generation) (generation, error) {
 	return next, errors.Join(file.Sync(), file.Close(), log.options.FS.SyncDirectory(log.options.Directory))
 }
 
-// restoreGenerations copies what the groups of earlier have beyond the live ones.
-func (log *Log) restoreGenerations(earlier []generation) error {
-	log.setAsideTimestamp = hlc.MaxTimestamp
-	for _, restored := range earlier {
-		if restored.firstNumber != 0 {
-			log.setAsideNames = append(log.setAsideNames, formatFileName(restored.firstNumber, startSuffix))
+// adoptSources takes over the files of the earlier generations, and opens those in which restoreGroups has found entries.
+func (log *Log) adoptSources(sources []*restoreSource) error {
+	log.setAsideSegments, log.setAsideTimestamp = map[uint64]*segment{}, hlc.MaxTimestamp
+	for _, source := range sources {
+		if source.firstNumber != 0 {
+			log.setAsideNames = append(log.setAsideNames, formatFileName(source.firstNumber, startSuffix))
 		}
-		for _, number := range restored.listSegmentNumbers() {
+		for _, number := range source.listSegmentNumbers() {
 			log.setAsideNames = append(log.setAsideNames, formatFileName(number, segmentSuffix))
 		}
-		source, err := log.readGeneration(restored)
-		if err != nil {
+		for _, summary := range source.segments {
+			log.setAsideSegments[summary.Number] = &segment{header: summary.SegmentHeader, own: contents{lowestTimestamp: summary.LowestTimestamp}}
+		}
+	}
+	log.countSlots()
+	for _, source := range sources {
+		if log.setAsideTimestamp = min(log.setAsideTimestamp, source.lowestTimestamp); !source.isIntact {
+			log.setAsideTimestamp, log.uncutSegments = 0, append(log.uncutSegments, source.segments...)
+		} else if err := log.cutStaleBytes(source.segments); err != nil {
 			return err
 		}
-		if log.setAsideTimestamp = min(log.setAsideTimestamp, source.lowestTimestamp); source.intactSummary == nil {
-			log.setAsideTimestamp = 0
-		} else if err := log.cutStaleBytes(source.intactSummary); err != nil {
-			return err
-		}
-		if err := errors.Join(log.restoreGroups(source), source.closeFiles()); err != nil {
-			return fmt.Errorf("copy the entries of the segments that are set aside: %w", err)
+		for index, summary := range source.segments {
+			adopted := log.setAsideSegments[summary.Number]
+			if adopted.entryCount == 0 {
+				continue
+			}
+			var err error
+			if adopted.file, err = log.options.FS.Open(log.getPath(summary.Number, segmentSuffix)); err == nil && index == len(source.segments)-1 {
+				err = rewriteLastBatch(adopted.file, summary)
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// cutStaleBytes removes what the segments of summary have left from an earlier use of their files.
-func (log *Log) cutStaleBytes(summary *Summary) error {
-	for _, segment := range summary.Segments {
+// cutStaleBytes removes what follows the valid batches of segments: damage, or the rest of an earlier use of their files.
+func (log *Log) cutStaleBytes(segments []SegmentSummary) error {
+	for _, segment := range segments {
 		file, err := log.options.FS.Open(log.getPath(segment.Number, segmentSuffix))
 		if err != nil {
 			return err
@@ -152,15 +151,59 @@ func (log *Log) HasSetAsideFiles() bool { return len(log.setAsideNames) > 0 }
 // GetSetAsideTimestamp is GetLowestTimestamp for those files. It is zero if a part of them cannot be read.
 func (log *Log) GetSetAsideTimestamp() hlc.Timestamp { return log.setAsideTimestamp }
 
-// PlanSetAsideRemoval returns a task that durably removes those files, and a function to call on the loop after its success.
-func (log *Log) PlanSetAsideRemoval() (task func() error, finish func()) {
-	names := log.setAsideNames
-	return func() error {
-		for _, name := range slices.Backward(names) {
-			if err := log.options.FS.Remove(path.Join(log.options.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+// GetSetAsidePins returns the groups that have entries in those files.
+func (log *Log) GetSetAsidePins() (pins []Pin) {
+	for _, group := range log.groups {
+		if count := group.countEntriesBefore(position{segment: log.segments[0].header.Number}); count > 0 {
+			pins = append(pins, Pin{group.key, group.baseIndex + uint64(count)})
 		}
-		return log.options.FS.SyncDirectory(log.options.Directory)
-	}, func() { log.setAsideNames, log.setAsideTimestamp = nil, hlc.MaxTimestamp }
+	}
+	return pins
+}
+
+// PlanSetAsideRemoval returns a task that durably removes those files, and a function to call on the loop after its success. A segment
+// in which a group has entries is only cut to its valid batches, and keeps the start files. The task is nil if it would do nothing.
+func (log *Log) PlanSetAsideRemoval() (task func() error, finish func()) {
+	keptNames, keptTimestamp := map[string]bool{}, hlc.MaxTimestamp
+	var removedSegments []*segment
+	for _, number := range slices.Sorted(maps.Keys(log.setAsideSegments)) {
+		adopted := log.setAsideSegments[number]
+		if adopted.releaseSequence > log.syncedSequence {
+			log.requestWrite()
+		} else if adopted.entryCount == 0 {
+			removedSegments = append(removedSegments, adopted)
+			continue
+		}
+		keptNames[formatFileName(number, segmentSuffix)], keptTimestamp = true, min(keptTimestamp, adopted.own.lowestTimestamp)
+	}
+	isKept := func(name string) bool { return keptNames[name] || len(keptNames) > 0 && path.Ext(name) == startSuffix }
+	removedNames := slices.DeleteFunc(slices.Clone(log.setAsideNames), isKept)
+	cutSegments := slices.DeleteFunc(slices.Clone(log.uncutSegments), func(uncut SegmentSummary) bool {
+		return !keptNames[formatFileName(uncut.Number, segmentSuffix)]
+	})
+	if len(removedNames) == 0 && len(cutSegments) == 0 {
+		return nil, nil
+	}
+	task = func() error {
+		return log.runUnlessClosed(func() error {
+			for _, removed := range removedSegments {
+				if err := removed.closeFile(); err != nil {
+					return err
+				}
+			}
+			for _, name := range slices.Backward(removedNames) {
+				if err := log.options.FS.Remove(path.Join(log.options.Directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
+			return errors.Join(log.options.FS.SyncDirectory(log.options.Directory), log.cutStaleBytes(cutSegments))
+		})
+	}
+	return task, func() {
+		log.setAsideNames = slices.DeleteFunc(log.setAsideNames, func(name string) bool { return !isKept(name) })
+		log.setAsideTimestamp, log.uncutSegments = keptTimestamp, nil
+		for _, removed := range removedSegments {
+			delete(log.setAsideSegments, removed.header.Number)
+		}
+	}
 }

@@ -39,6 +39,8 @@ type lossRecord struct {
 	orphanShardIDs []uint64
 	// acceptedShardIDs were corrupt at a start with the acceptance file, and have not been verified since. They are not saved.
 	acceptedShardIDs []identity.ShardID
+	// offeredShards are those of which a leader has offered a snapshot since their loss. They are not saved.
+	offeredShards map[identity.ShardID]bool
 	// suspectTables are the numbers of the tables that a start must verify, because their replica has found corruption.
 	suspectTables []uint64
 	// waiters run when the current contents are durable.
@@ -51,6 +53,7 @@ var emptySpan = keyspan.Span{Start: []byte{0}, End: []byte{0}}
 func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) error {
 	record.file = statefile.File{FS: fileSystem, Path: filepath.Join(dataDirectory, "data-loss"), Magic: "TMDL", Version: 1}
 	record.completeShards, record.unsavedShards = map[identity.ShardID]keyspan.Span{}, map[identity.ShardID]bool{}
+	record.offeredShards = map[identity.ShardID]bool{}
 	var contents storepb.DataLoss
 	err := record.file.ReadMessage(&contents)
 	record.hasLoss = !errors.Is(err, fs.ErrNotExist)
@@ -99,6 +102,7 @@ func (record *lossRecord) inheritCompleteness(id identity.ShardID, span keyspan.
 func (record *lossRecord) removeShard(id identity.ShardID) {
 	delete(record.completeShards, id)
 	delete(record.unsavedShards, id)
+	delete(record.offeredShards, id)
 }
 
 // recordCompleteShard starts to list a replica that holds everything that it ever acknowledged.
@@ -170,6 +174,7 @@ func (store *Store) markShardLoss(id identity.ShardID) {
 		}
 	}
 	record.completeShards, record.hasLoss, record.isChanged = completeShards, true, true
+	delete(record.offeredShards, id)
 }
 
 // recordShardLoss marks one shard, and calls done when that is durable.

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/lsm"
@@ -30,18 +32,32 @@ func (store *Store) findKeptLog(snapshot *incomingSnapshot) *keptLog {
 	return nil
 }
 
-// hasEntryAfterTerm reports whether the log ends in a later term of the same epoch, so that the leader of term may lack its
-// committed entries. The lineage decides between two epochs. It accepts a nil log, and zero for an unknown term.
-func (kept *keptLog) hasEntryAfterTerm(term uint64) bool {
-	if kept == nil || term == 0 {
+// hasEntryAfterTerm reports whether the log continues past term, which is of snapshot's history, so that a replica in that term may lack
+// its committed entries. It accepts a nil log, and zero for an unknown term.
+func (kept *keptLog) hasEntryAfterTerm(term uint64, snapshot *incomingSnapshot) bool {
+	if kept == nil || term == 0 || kept.GetTerm(kept.GetLastIndex()) <= term {
 		return false
 	}
-	lastTerm := kept.GetTerm(kept.GetLastIndex())
-	return lastTerm > term && identity.GetEpoch(lastTerm) == identity.GetEpoch(term)
+	if kept.checkpoint == nil || kept.hasEpoch(identity.GetEpoch(term)) {
+		return true
+	}
+	// The epochs of two histories come from clocks, and prove no order.
+	order, isConflict := snapshot.state.Descriptor.CompareLineage(kept.checkpoint.Descriptor)
+	return order <= 0 && !isConflict
+}
+
+// hasEpoch reports whether an entry of the log, or the one before them, is of epoch.
+func (kept *keptLog) hasEpoch(epoch identity.Epoch) bool {
+	baseIndex := kept.GetBaseIndex()
+	_, isFound := sort.Find(int(kept.GetLastIndex()-baseIndex)+1, func(offset int) int {
+		return cmp.Compare(epoch, identity.GetEpoch(kept.GetTerm(baseIndex+uint64(offset))))
+	})
+	return isFound
 }
 
 // checkSnapshot refuses a snapshot that ends before the log starts, unless it is a leader's, which has every committed
-// entry, or has a later term, which shows that the log was given up. It accepts a nil log.
+// entry, or has a later term, which shows that the log was given up. It also refuses one whose last entry a recovery
+// in the log has given up. It accepts a nil log.
 func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	if kept == nil || snapshot.isFromLeader {
 		return nil
@@ -50,6 +66,10 @@ func (kept *keptLog) checkSnapshot(snapshot *incomingSnapshot) *storepb.Snapshot
 	baseTerm := kept.GetTerm(baseIndex)
 	isEmptyOrphan := kept.checkpoint == nil && kept.GetLastIndex() == baseIndex // Its tables are kept in any case.
 	if snapshot.state.AppliedIndex >= baseIndex || snapshot.state.AppliedTerm > baseTerm || isEmptyOrphan {
+		lastEpoch := identity.GetEpoch(kept.GetTerm(kept.GetLastIndex()))
+		if identity.GetEpoch(snapshot.state.AppliedTerm) < lastEpoch && kept.isReplacedBy(snapshot) && kept.hasEntryAfterTerm(snapshot.state.AppliedTerm, snapshot) {
+			return makeRefusal("the snapshot precedes the recovery of epoch %d, which the replica's log continues", lastEpoch)
+		}
 		return nil
 	}
 	reply := makeRefusal("the snapshot ends at index %d, but the replica's log starts after index %d", snapshot.state.AppliedIndex, baseIndex)

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/raftlog"
@@ -66,30 +67,6 @@ func (store *Store) recordLogLoss(cause error) error {
 		return err
 	}
 	return store.recordNodeLoss(cause)
-}
-
-// checkLogCopySpace is raftlog.Options.CheckCopySpace. A node that started without the copy would offer a recovery a shorter log than it has.
-func (store *Store) checkLogCopySpace(byteCount uint64) (hasSpace bool, err error) {
-	options := &store.options
-	usage, err := store.volumes.GetDiskUsage(filepath.Join(options.DataDirectory, logDirectoryName))
-	if err != nil {
-		return false, err
-	}
-	requiredBytes := byteCount + options.Budgets.getLogReserve(usage)
-	if byteCount == 0 || usage.AvailableBytes >= requiredBytes {
-		return true, nil
-	}
-	shortage := fmt.Errorf("%w: a copy of the log's intact entries needs %d free bytes, but the volume has %d",
-		syscall.ENOSPC, requiredBytes, usage.AvailableBytes)
-	if isAccepted, err := options.isLossAccepted(); err != nil {
-		return false, err
-	} else if !isAccepted {
-		return false, fmt.Errorf("%w; node %d keeps its files, because they may hold the last copy of a write. Free that space and start again. "+
-			"To give up the entries that need the copy, which is safe if `tidemark status` shows every shard as available, create the empty file %s",
-			shortage, options.NodeID, options.getAcceptancePath())
-	}
-	options.Logger.Error("giving up log entries, because their loss is accepted", "error", shortage)
-	return false, nil
 }
 
 // makeCheckpointLookup returns raftlog.Options.GetCheckpointIndex. recoverReplicas reports unreadable metadata.
@@ -153,23 +130,33 @@ func (store *Store) describeUnusableLog(key raftlog.GroupKey) error {
 }
 
 // hasEveryReplica reports whether every shard is known, and this node's replica of each has caught up.
-func (store *Store) hasEveryReplica() bool {
-	return store.checkEveryReplica(func(local *localShard) bool { return store.loss.isComplete(local.id) })
+func (store *Store) hasEveryReplica() bool { return store.checkEveryReplica(store.isCaughtUp) }
+
+func (store *Store) isCaughtUp(id identity.ShardID) bool {
+	return store.shardsByID[id] != nil && store.loss.isComplete(id)
 }
 
 // isEveryReplicaAdmitted is hasEveryReplica, except that a replica may still be catching up with a leader that has admitted it.
 // That leader has every committed entry, so the kept files hold no last copy.
-func (store *Store) isEveryReplicaAdmitted() bool {
-	return store.checkEveryReplica(func(local *localShard) bool {
-		return store.loss.isComplete(local.id) || local.replica != nil && local.replica.IsAdmittedFollower()
-	})
+func (store *Store) isEveryReplicaAdmitted() bool { return store.checkEveryReplica(store.isAdmitted) }
+
+func (store *Store) isAdmitted(id identity.ShardID) bool {
+	local := store.shardsByID[id]
+	return store.isCaughtUp(id) || local != nil && local.replica != nil && local.replica.IsAdmittedFollower()
 }
 
-// checkEveryReplica reports whether every shard is known, and this node's replica of each exists and satisfies predicate.
-func (store *Store) checkEveryReplica(predicate func(*localShard) bool) bool {
+// removeKeptFilesForSnapshot makes room for a leader's snapshot, unless the kept files may hold the last copy of another shard.
+func (store *Store) removeKeptFilesForSnapshot() {
+	hasLeader := func(id identity.ShardID) bool { return store.isAdmitted(id) || store.loss.offeredShards[id] }
+	if store.hasKeptFiles() && store.checkEveryReplica(hasLeader) {
+		store.removeKeptFiles()
+	}
+}
+
+// checkEveryReplica reports whether every shard is known, and predicate holds for each that has a replica on this node.
+func (store *Store) checkEveryReplica(predicate func(identity.ShardID) bool) bool {
 	isIncomplete := func(route *pb.Route) bool {
-		local := store.shardsByID[route.Shard.GetShardID()]
-		return route.Shard.FindReplica(store.options.NodeID) != nil && (local == nil || !predicate(local))
+		return route.Shard.FindReplica(store.options.NodeID) != nil && !predicate(route.Shard.GetShardID())
 	}
 	if routes := store.options.DirectoryRoutes; routes != nil && slices.ContainsFunc(routes.List(keyspan.Span{}), isIncomplete) {
 		return false
@@ -184,13 +171,21 @@ func (store *Store) hasKeptFiles() bool {
 }
 
 // removeKeptFiles removes the tables of a lost manifest and the segments that are set aside, once they are replaced
-// or leave no room for a leader's snapshot or entries.
+// or leave no room for a leader's snapshot or entries. A segment stays until checkpoints cover the entries that replicas read from it.
 func (store *Store) removeKeptFiles() {
-	if !store.hasKeptFiles() || store.maintenance.isRemovingKeptFiles {
+	if store.maintenance.isRemovingKeptFiles {
 		return
 	}
-	store.maintenance.isRemovingKeptFiles = true
+	store.releaseSetAsidePins()
 	removeSegments, finishRemoval := store.log.PlanSetAsideRemoval()
+	if removeSegments == nil {
+		if !store.engine.HasKeptFiles() {
+			return
+		}
+		removeSegments, finishRemoval = func() error { return nil }, func() {}
+	}
+	store.maintenance.isRemovingKeptFiles = true
+	store.options.Logger.Warn("removing files that were kept after a loss, because every shard has had a leader since", "has_caught_up", store.hasEveryReplica())
 	store.runTask(env.TaskFlush, func() error { return errors.Join(store.engine.RemoveKeptFiles(), removeSegments()) }, func(err error) {
 		if store.maintenance.isRemovingKeptFiles = false; err != nil {
 			store.options.Logger.Error("cannot remove the files that were kept after a loss", "error", err)
@@ -198,4 +193,23 @@ func (store *Store) removeKeptFiles() {
 		}
 		finishRemoval()
 	})
+}
+
+// releaseSetAsidePins truncates the entries that replicas read from the segments that are set aside, or requests the checkpoint for that.
+func (store *Store) releaseSetAsidePins() {
+	// A checkpoint that takes the disk below its reserve stops the puts, so it waits until the segments are due for erasure or their space is needed.
+	usage, lowestTimestamp := store.maintenance.diskUsage, store.log.GetSetAsideTimestamp()
+	mayCheckpoint := usage.AvailableBytes >= store.options.Budgets.getDiskReserve(usage)+uint64(store.engine.GetBufferBytes()) ||
+		store.maintenance.refusesPointDeletes || lowestTimestamp != 0 && lowestTimestamp < store.options.Clock.GetPhysicalTime().Add(-store.getHistory())
+	for _, pin := range store.log.GetSetAsidePins() {
+		pinning, _ := store.findReplica(pin.Key.ShardID)
+		if pinning == nil || pinning.GetID() != pin.Key.ReplicaID {
+			continue
+		}
+		checkpointIndex := pinning.GetCheckpointState().AppliedIndex
+		pinning.GetLogGroup().CommitAndTruncate(min(checkpointIndex, pin.LastIndex))
+		if mayCheckpoint && checkpointIndex < pin.LastIndex && pinning.GetState().AppliedIndex >= pin.LastIndex && !pinning.IsCheckpointing() {
+			pinning.RequestCheckpoint()
+		}
+	}
 }

@@ -55,12 +55,14 @@ func TestNodeWithoutSpaceForACopyKeepsItsLog(t *testing.T) {
 			for _, node := range cluster.acknowledgeInLastSegments(true) {
 				node.limitFreeSpace(t, node.store.log.GetBytes()/4)
 				restoreFile, expectedPaths := damage(node), node.listFiles(".log")
-				require.ErrorContains(t, cluster.tryStartNode(node), "Free that space and start again")
+				cluster.startNode(node)
+				cluster.world.RunFor(time.Second)
 				node.kill()
-				require.Equal(t, expectedPaths, node.listFiles(".log"))
+				require.Subset(t, node.listFiles(".log"), expectedPaths)
 				restoreFile()
 			}
 			cluster.startNodes()
+			cluster.recoverShard()
 			cluster.requireLastSegmentWrites()
 		})
 	}
@@ -69,12 +71,14 @@ func TestNodeWithoutSpaceForACopyKeepsItsLog(t *testing.T) {
 func TestNodeWithoutSpaceForAReturnedSegmentDoesNotIgnoreIt(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	for _, node := range cluster.acknowledgeInLastSegments(true) {
+		expectedIndex := node.store.shardsByID[testShardID].replica.GetLogGroup().GetLastIndex()
 		restoreFiles := node.removeAndSave(t, absentFiles["every segment"](node)...)
 		cluster.startNode(node)
 		node.kill()
 		restoreFiles()
 		node.limitFreeSpace(t, 64<<10)
-		require.ErrorContains(t, cluster.tryStartNode(node), "Free that space and start again")
+		cluster.startNode(node)
+		require.Equal(t, expectedIndex, node.store.shardsByID[testShardID].replica.GetLogGroup().GetLastIndex())
 		node.kill()
 		node.fileSystem.SetCapacity(memfs.DefaultCapacityBytes)
 	}
@@ -83,16 +87,16 @@ func TestNodeWithoutSpaceForAReturnedSegmentDoesNotIgnoreIt(t *testing.T) {
 	cluster.requireLastSegmentWrites()
 }
 
-func TestAcceptedLossCutsALogWithoutSpaceForACopy(t *testing.T) {
+func TestAcceptedLossKeepsTheValidPrefixWithoutSpaceForACopy(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	node := cluster.acknowledgeInLastSegments(true)[0]
 	logBytes := node.store.log.GetBytes()
+	expectedBytes := node.store.shardsByID[testShardID].replica.GetLogGroup().GetBytes()
 	node.removeAndSave(t, absentFiles["middle segment"](node)...)
 	node.writeFile(t, testAcceptancePath, nil)
 	node.limitFreeSpace(t, logBytes/2)
 	cluster.startNode(node)
-	require.False(t, node.store.log.HasSetAsideFiles())
-	require.Greater(t, node.store.log.GetBytes(), logBytes/2, "the valid prefix stays")
+	require.Greater(t, node.store.shardsByID[testShardID].replica.GetLogGroup().GetBytes(), expectedBytes/2, "the valid prefix stays")
 }
 
 func TestReturnedFirstSegmentJoinsALogThatHasAdvanced(t *testing.T) {

@@ -92,7 +92,7 @@ func (store *Store) handleSnapshotChunk(from identity.NodeID, chunk *storepb.Sna
 			store.abortSnapshot(snapshot)
 			if errors.Is(err, syscall.ENOSPC) && snapshot.isFromLeader {
 				store.discardCorruptTables(snapshot.spec.ShardID)
-				store.removeKeptFiles()
+				store.removeKeptFilesForSnapshot()
 			}
 			respond(makeRefusal("write the snapshot: %v", err))
 		case chunk.IsLast:
@@ -147,8 +147,11 @@ func (store *Store) beginSnapshot(from identity.NodeID, chunk *storepb.SnapshotC
 // checkSnapshot returns a reply if the snapshot must not be installed.
 func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotReply {
 	store.ObserveDescriptor(snapshot.state.Descriptor)
-	snapshot.isFromLeader = snapshot.isFromLeader && !store.findKeptLog(snapshot).hasEntryAfterTerm(snapshot.senderTerm)
+	snapshot.isFromLeader = snapshot.isFromLeader && !store.findKeptLog(snapshot).hasEntryAfterTerm(snapshot.senderTerm, snapshot)
 	local := store.shardsByID[snapshot.spec.ShardID]
+	if snapshot.isFromLeader && (local == nil || local.replica == nil || local.replica.GetStatus().Term <= snapshot.senderTerm) {
+		store.loss.offeredShards[snapshot.spec.ShardID] = true
+	}
 	if local != nil && local.replica != nil && local.replicaID == snapshot.spec.ReplicaID && !local.replica.CanInstall(snapshot.state) {
 		return makeRefusal("a recovery separates the snapshot from the replica")
 	}
@@ -179,7 +182,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the replica has been removed from its shard")
 	case store.maintenance.isDiskFull && local == nil:
 		if snapshot.isFromLeader {
-			store.removeKeptFiles()
+			store.removeKeptFilesForSnapshot()
 		}
 		return makeRefusal("the disk is full")
 	case local == nil && store.checkNewReplica != nil:

@@ -157,7 +157,7 @@ func Open(options Options) (*Store, error) {
 		Witness: options.Witness, Random: options.Random, OnFailure: store.fail,
 		Ownership: ownership, MustExist: options.IsInitialized || len(recovered) > 0, OnDataLoss: store.recordLogLoss,
 		IsRestorable:       func(key raftlog.GroupKey) bool { return store.loss.isAffected(key.ShardID) },
-		GetCheckpointIndex: makeCheckpointLookup(recovered), CheckCopySpace: store.checkLogCopySpace,
+		GetCheckpointIndex: makeCheckpointLookup(recovered),
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.engine.Close())

@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // stopFollowerOnTightDisk calls fillShard fillCount times, and kills a follower whose disk is just above its reserve of 16 MiB.
@@ -36,13 +33,13 @@ func (node *testNode) corruptLastSegment(t *testing.T) {
 func TestCorruptLogIsRepairedWithoutSpaceForACopy(t *testing.T) {
 	cluster, node := stopFollowerOnTightDisk(t, 5)
 	node.corruptLastSegment(t)
-	err := cluster.tryStartNode(node)
-	if err != nil {
-		require.ErrorContains(t, err, "Free that space and start again")
-	}
-	if assert.NoError(knownbug.ExpectFailure(t, "one-bit-refuses-start"), err) {
-		cluster.waitUntil("the repair", time.Minute, node.isVerified)
-	}
+	cluster.startNode(node)
+	cluster.waitUntil("the repair", time.Minute, node.isVerified)
+	cluster.waitUntil("the removal", time.Minute, func() bool { return !node.store.hasKeptFiles() })
+	node.kill()
+	cluster.startNode(node)
+	require.Zero(t, node.store.GetStats().CorruptReplicas)
+	cluster.requireValueOnReplica(node, "first", cluster.sendToLeader(cluster.makeDelete("second")).Write.CommitTimestamp, "value")
 }
 
 func TestCorruptLogIsRepairedWithoutSpaceForACopyAndTheBacklog(t *testing.T) {
@@ -62,7 +59,11 @@ func TestSetAsideSegmentsStayOnAFullDiskWithoutAQuorum(t *testing.T) {
 	node.corruptLastSegment(t)
 	cluster.connectGroups([]*testNode{node, cluster.waitForLeader()})
 	cluster.startNode(node)
+	node.limitFreeSpace(t, 8<<20)
+	expectedPaths := node.listFiles(".log")
+	expectedPaths = expectedPaths[:len(expectedPaths)-1]
 	cluster.world.RunFor(time.Minute)
 	require.True(t, node.store.maintenance.isDiskFull)
+	require.Subset(t, node.listFiles(".log"), expectedPaths)
 	require.True(t, node.store.log.HasSetAsideFiles(), "a leader without a quorum may lack committed entries")
 }
