@@ -23,6 +23,8 @@ const (
 const (
 	// maxExtensionBytes is the most by which appendExtension extends a file.
 	maxExtensionBytes = 512 << 10
+	// extensionSpaceDivisor gives the share of the free space that one extension may take.
+	extensionSpaceDivisor = 128
 	// minBufferBytes is a size that the Go runtime allocates in whole pages, which aligns it for a direct write.
 	minBufferBytes = 64 << 10
 )
@@ -187,13 +189,18 @@ func (log *Log) writeBatch(batch *batch) (isStarted bool, err error) {
 }
 
 // appendExtension returns the batch's bytes, followed by zeros if it is small and grows its file. The batches
-// that overwrite them then sync without a file system journal commit. An idle log stays small.
+// that overwrite them then sync without a file system journal commit. An idle log stays small, and so does
+// the extension on a full disk.
 func (log *Log) appendExtension(batch *batch) []byte {
 	segment, end := batch.segment, batch.getEnd()
 	if end <= max(segment.staleBytes, segment.zeroedBytes) || len(batch.buffer) > maxExtensionBytes/8 {
 		return batch.buffer
 	}
-	zeroCount := max(min(end/4, maxExtensionBytes, log.options.SegmentBytes-end), 0)
+	usage, err := log.options.FS.GetDiskUsage(log.options.Directory)
+	if err != nil {
+		return batch.buffer
+	}
+	zeroCount := max(min(end/4, maxExtensionBytes, log.options.SegmentBytes-end, int64(usage.AvailableBytes/extensionSpaceDivisor)), 0)
 	zeroCount -= zeroCount % log.getBlockBytes()
 	segment.zeroedBytes = end + zeroCount
 	batch.reserveBytes(int(zeroCount))

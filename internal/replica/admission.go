@@ -94,9 +94,9 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 	if isCrossShard && !replica.state.Descriptor.GetKeySpan().ContainsKey(request.GetHomeKey()) {
 		return replica.newRoutingError(pb.ErrorCode_ERROR_CODE_WRONG_SHARD, "does not hold the write's home key")
 	}
-	// The directory must stay writable to repair an overloaded or full node.
+	// The directory must stay writable to repair an overloaded or full node, for as long as its log has space.
 	if replica.shardID == identity.DirectoryShardID {
-		return nil
+		return replica.leadership.checkLogBudget(request.SizeVT())
 	}
 	if host := replica.host; host.proposalBytes > host.MaxProposalBytes || host.isApplyPaused {
 		return host.refuseOverload()
@@ -109,7 +109,10 @@ func (proposer *proposer) checkWrite(request *pb.WriteRequest, isCrossShard bool
 			return failure
 		}
 	}
-	return proposer.checkDiskSpace(request)
+	if failure := proposer.checkDiskSpace(request); failure != nil || !replica.host.isLogLimited() {
+		return failure
+	}
+	return replica.leadership.checkLogBudget(request.SizeVT())
 }
 
 func (host *Host) refuseOverload() *pb.Error {

@@ -7,21 +7,25 @@ import (
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
-// DiskState says what a node has no space for. A leader never refuses the commands that finish writes or free space.
+// DiskState says what a node has no space for. Only the log budget refuses the commands that finish writes or free space.
 type DiskState struct {
 	// RefusesPuts and RefusesPointDeletes apply to every shard that has a replica on the node.
 	RefusesPuts, RefusesPointDeletes bool
 	// RefusesWrites applies to the shards that have no quorum without such nodes, and includes range deletes.
 	RefusesWrites bool
-	// RefusesEntries makes the node's followers fall behind, and its leaders hand over and log no entry for a read.
-	RefusesEntries bool
+	// LimitsLog gives the log a budget, which is a share of AvailableBytes.
+	LimitsLog      bool
+	AvailableBytes int64
 }
 
-const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites
+const diskFlags = flagDiskFull | flagNoPointDeletes | flagNoWrites | flagLogLimited | flagNoEntries
 
 // SetDiskState replaces the state of the node's disk.
 func (host *Host) SetDiskState(state DiskState) {
-	host.diskFlags, host.refusesEntries = 0, state.RefusesEntries
+	host.diskFlags = 0
+	if host.logBudget.update(state, host.Log.GetBytes()); state.LimitsLog {
+		host.diskFlags |= flagLogLimited
+	}
 	if state.RefusesPuts {
 		host.diskFlags |= flagDiskFull
 	}
@@ -36,6 +40,13 @@ func (host *Host) SetDiskState(state DiskState) {
 // RefusesWrites returns that field of the DiskState.
 func (host *Host) RefusesWrites() bool { return host.diskFlags&flagNoWrites != 0 }
 
+func (host *Host) getDiskFlags() messageFlags {
+	if !host.hasLogBudget(0) {
+		return host.diskFlags | flagNoEntries
+	}
+	return host.diskFlags
+}
+
 // findFullNode returns the node of a live replica that reports flag, or zero.
 func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 	replica := leadership.replica
@@ -44,22 +55,22 @@ func (leadership *leadership) findFullNode(flag messageFlags) identity.NodeID {
 			return follower.ID.GetNode()
 		}
 	}
-	if replica.host.diskFlags&flag != 0 {
+	if replica.host.getDiskFlags()&flag != 0 {
 		return replica.host.Node
 	}
 	return 0
 }
 
-// hasQuorumWithSpace reports whether the shard can commit without the replicas that refuse writes.
+// hasQuorumWithSpace reports whether the shard can commit without the replicas that report flag.
 // With needsResponse, it also omits the followers that have yet to answer a heartbeat.
-func (leadership *leadership) hasQuorumWithSpace(needsResponse bool) bool {
+func (leadership *leadership) hasQuorumWithSpace(flag messageFlags, needsResponse bool) bool {
 	replica := leadership.replica
 	return replica.raft.HasQuorum(func(id identity.ReplicaID) bool {
 		if id == replica.id {
-			return !replica.host.RefusesWrites()
+			return replica.host.getDiskFlags()&flag == 0
 		}
 		follower := leadership.findFollower(id)
-		return replica.isLive(id) && follower.diskFlags&flagNoWrites == 0 && (!needsResponse || !follower.needsHeartbeat)
+		return replica.isLive(id) && follower.diskFlags&flag == 0 && (!needsResponse || !follower.needsHeartbeat)
 	})
 }
 
@@ -75,7 +86,7 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	if slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }) {
 		return refuse("puts", leadership.findFullNode(diskFlags))
 	}
-	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace(false) {
+	if node := leadership.findFullNode(flagNoWrites); node != 0 && !leadership.hasQuorumWithSpace(flagNoWrites, false) {
 		return refuse("all writes", node)
 	}
 	if node := leadership.findFullNode(flagNoPointDeletes); node != 0 && len(request.Mutations) > 0 {
@@ -84,9 +95,8 @@ func (proposer *proposer) checkDiskSpace(request *pb.WriteRequest) *pb.Error {
 	return nil
 }
 
-// transferToNodeWithSpace hands the leadership to a follower that accepts writes and does not lag, once a quorum
-// has newly reported space. A successor confirms no read until a quorum has logged its first entry.
-// A leader that logs into the space for its next start does not wait for that quorum: only a follower can refuse entries.
+// transferToNodeWithSpace hands the leadership to a follower that does not lag, once a quorum has newly reported that it
+// accepts writes or, if this leader's log is limited, that it can log more than this leader.
 func (leadership *leadership) transferToNodeWithSpace() {
 	replica := leadership.replica
 	if now := replica.host.Loop.GetMonotonicTime(); now >= leadership.nextSpaceQueryTime {
@@ -97,11 +107,17 @@ func (leadership *leadership) transferToNodeWithSpace() {
 		}
 	}
 	replica.requestTick()
-	if !leadership.hasUsedStartReserve && !leadership.hasQuorumWithSpace(true) {
+	worstFlag := flagNoWrites
+	if !replica.host.hasLogBudget(0) {
+		worstFlag = flagNoEntries
+	} else if replica.host.isLogLimited() {
+		worstFlag = flagLogLimited
+	}
+	if !leadership.hasQuorumWithSpace(worstFlag, true) {
 		return
 	}
 	for _, follower := range leadership.followers {
-		if !follower.needsHeartbeat && follower.diskFlags&flagNoWrites == 0 && replica.TransferLeadership(follower.ID.GetNode()) == nil {
+		if !follower.needsHeartbeat && follower.diskFlags&worstFlag == 0 && replica.TransferLeadership(follower.ID.GetNode()) == nil {
 			return
 		}
 	}

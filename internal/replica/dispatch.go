@@ -27,7 +27,7 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
-	flags |= replica.host.diskFlags
+	flags |= replica.host.getDiskFlags()
 	if replica.lag.isLagging() {
 		flags |= flagLagging
 	}

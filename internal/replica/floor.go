@@ -55,7 +55,14 @@ func (host *Host) RaiseFloor(timestamp hlc.Timestamp) {
 	reserved := max(timestamp.Add(minReservationLead), now.Add(reservationLead))
 	floor.reserved = reserved
 	floor.group.Append(nil, raftlog.HardState{Term: uint64(reserved)}, 0)
-	host.Log.Sync(func() { floor.durable = max(floor.durable, reserved) })
+	if host.hasLogBudget(0) { // Otherwise the record waits for a sync that something needs.
+		host.Log.Sync(func() { floor.durable = max(floor.durable, reserved) })
+	}
+}
+
+// CanSyncFloor reports whether SyncFloor of timestamp stays within the log budget.
+func (host *Host) CanSyncFloor(timestamp hlc.Timestamp) bool {
+	return timestamp <= host.floor.durable || host.hasLogBudget(0)
 }
 
 // SyncFloor raises the floor to timestamp, and calls done once that survives a restart.

@@ -138,9 +138,9 @@ type Host struct {
 	runningReadCount atomic.Int64
 	readMemory       readMemory
 	isApplyPaused    bool
-	// diskFlags and refusesEntries hold the DiskState.
-	diskFlags      messageFlags
-	refusesEntries bool
+	// diskFlags and logBudget hold the DiskState.
+	diskFlags messageFlags
+	logBudget logBudget
 
 	// Method values, bound once to avoid an allocation in each cycle.
 	closeBatchesFunc, processChangedFunc, submitAppliesFunc, submitReadsFunc func()

@@ -37,10 +37,9 @@ func (monitor *lagMonitor) observeLeaderCommit(index uint64) {
 
 // refusesEntries holds while a replica that cannot keep up has a full log. Entries that wait to be applied cannot
 // be truncated. A catch-up arrives faster than its lag can be measured, so more than one job's entries count too.
-// It also holds while the disk has only the space that the node needs to start.
 func (monitor *lagMonitor) refusesEntries() bool {
 	replica := monitor.replica
-	return replica.host.refusesEntries || (monitor.isLagging() || replica.apply.newBytes >= maxApplyingBytes) &&
+	return (monitor.isLagging() || replica.apply.newBytes >= maxApplyingBytes) &&
 		replica.raft.GetCommitIndex() > replica.state.AppliedIndex && replica.host.Log.GetBytes() >= replica.host.MaxLogBytes
 }
 

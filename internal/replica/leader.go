@@ -53,8 +53,6 @@ type leadership struct {
 	nextTransferTime time.Duration
 	// nextSpaceQueryTime is when the followers' diskFlags become too old for a transfer.
 	nextSpaceQueryTime time.Duration
-	// hasUsedStartReserve is whether the last entry was proposed during DiskState.RefusesEntries.
-	hasUsedStartReserve bool
 	// firstSuccessor is the key of this replica in Host.leadersBySuccessor, unless it is zero.
 	firstSuccessor identity.NodeID
 	// tickCommitIndex is the commit index at the previous tick, which it reached at commitTime.
@@ -180,7 +178,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 // advanceLeader proposes, confirms and sends the work of a cycle. Each step's listeners may end the leadership.
 func (leadership *leadership) advanceLeader() {
 	replica := leadership.replica
-	isProposalDue := leadership.proposer.isBatchDue || leadership.proposer.requestedTimestamp > replica.highestLogTimestamp
+	isProposalDue := leadership.proposer.isBatchDue || leadership.proposer.needsTimestamp()
 	if isProposalDue {
 		leadership.chooseEagerFollowers()
 		leadership.proposer.proposeBatch()

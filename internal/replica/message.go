@@ -67,7 +67,7 @@ const (
 )
 
 // messageFlags qualify a Message.
-type messageFlags uint16
+type messageFlags uint32
 
 const (
 	flagVerified       messageFlags = 1 << iota // The sender is Current.
@@ -86,6 +86,8 @@ const (
 	flagRejoin                                  // The header has receiverRejoin.
 	flagNoPointDeletes                          // DiskState.RefusesPointDeletes of the sender.
 	flagNoWrites                                // DiskState.RefusesWrites of the sender.
+	flagLogLimited                              // DiskState.LimitsLog of the sender.
+	flagNoEntries                               // The sender's node has spent its log budget.
 )
 
 // Message goes from one replica of a shard to another.

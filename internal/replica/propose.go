@@ -31,6 +31,9 @@ type proposer struct {
 	crossShardCount int
 	// requestedTimestamp is a timestamp that the log must reach, with an empty entry if necessary.
 	requestedTimestamp hlc.Timestamp
+	// readTimestamp is such a timestamp of a read. An entry that is logged only for it does not follow the clock: the shards of a
+	// latest scan would overtake each other, and every scan would need another entry.
+	readTimestamp hlc.Timestamp
 
 	// unapplied holds the batched and proposed writes.
 	unapplied sequenceSet
@@ -118,6 +121,9 @@ func (replica *Replica) Propose(command *shardpb.Command, done func(shard.Result
 	}
 	if failure == nil && prepare != nil {
 		failure = replica.leadership.proposer.checkPrepare(prepare)
+	}
+	if failure == nil {
+		failure = replica.leadership.checkCommandBudget(command)
 	}
 	if failure != nil {
 		done(shard.Result{Error: failure})
@@ -210,8 +216,11 @@ func (proposer *proposer) hasCommands() bool {
 }
 
 func (proposer *proposer) hasProposal() bool {
-	return proposer.replica.raft.GetTransferTarget() == 0 &&
-		(proposer.hasCommands() || proposer.requestedTimestamp > proposer.replica.highestLogTimestamp)
+	return proposer.replica.raft.GetTransferTarget() == 0 && (proposer.hasCommands() || proposer.needsTimestamp())
+}
+
+func (proposer *proposer) needsTimestamp() bool {
+	return max(proposer.requestedTimestamp, proposer.readTimestamp) > proposer.replica.highestLogTimestamp
 }
 
 // finishEntry returns the batch as an entry's data, and starts the next batch.
@@ -227,9 +236,11 @@ func (proposer *proposer) finishEntry() []byte {
 func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []proposal) []byte {
 	replica := proposer.replica
 	host := replica.host
-	first := builder.ChooseFirstTimestamp(
-		max(host.Clock.GetTimestamp(), host.GetFloor()+1, replica.highestLogTimestamp+1, proposer.requestedTimestamp))
-	count := len(proposals)
+	count, lowest := len(proposals), max(replica.highestLogTimestamp+1, proposer.requestedTimestamp, proposer.readTimestamp)
+	if count > 0 || proposer.requestedTimestamp > replica.highestLogTimestamp || !replica.leadership.isReady {
+		lowest = max(lowest, host.Clock.GetTimestamp(), host.GetFloor()+1)
+	}
+	first := builder.ChooseFirstTimestamp(lowest)
 	replica.highestLogTimestamp = first + hlc.Timestamp(max(count, 1)-1)
 	host.Clock.Observe(replica.highestLogTimestamp)
 	host.stats.ProposedEntries++
@@ -244,7 +255,6 @@ func (proposer *proposer) stampBatch(builder *shard.EntryBuilder, proposals []pr
 func (proposer *proposer) proposeEntry(data []byte) {
 	replica := proposer.replica
 	replica.raft.Propose(data)
-	replica.leadership.hasUsedStartReserve = replica.host.refusesEntries
 	for _, follower := range replica.leadership.followers {
 		follower.batch.AddEntry(len(data))
 	}

@@ -148,6 +148,10 @@ func (queue *readQueue) advanceRead(read *read) {
 	case replica.isClosed:
 		queue.failRead(read, replica.newNotLeaderError())
 	case !queue.isReadable(read):
+		if failure := queue.checkReadBudget(read.timestamp); failure != nil {
+			queue.failRead(read, failure)
+			return
+		}
 		queue.waiting = append(queue.waiting, read)
 		if read.timestamp > max(replica.state.HighestTimestamp, queue.requestedTimestamp) {
 			queue.requestReadTimestamp(read.timestamp)
@@ -203,27 +207,41 @@ func (queue *readQueue) tickReads(now time.Duration) {
 	queue.replica.requestTick()
 }
 
-// requestReadTimestamp is requestTimestamp, except on a leader whose disk has only the space for its
-// next start. Waiting reads repeat the request at each tick.
-func (queue *readQueue) requestReadTimestamp(timestamp hlc.Timestamp) {
-	if queue.replica.leadership == nil || !queue.replica.host.refusesEntries {
-		queue.requestTimestamp(timestamp)
+// checkReadBudget refuses a read that needs an entry for timestamp, if no leader of the shard could log one.
+func (queue *readQueue) checkReadBudget(timestamp hlc.Timestamp) *pb.Error {
+	replica := queue.replica
+	if replica.leadership == nil || timestamp <= replica.highestLogTimestamp {
+		return nil
 	}
+	if failure := replica.leadership.checkLogBudget(0); failure.GetCode() == pb.ErrorCode_ERROR_CODE_DISK_FULL {
+		return failure
+	}
+	return nil
 }
 
-// requestTimestamp makes the leader commit an entry at or above timestamp, and say so at once.
-func (queue *readQueue) requestTimestamp(timestamp hlc.Timestamp) {
+// requestReadTimestamp makes the leader commit an entry at or above timestamp, within the log budget, and say so at once.
+// Waiting reads repeat the request at each tick.
+func (queue *readQueue) requestReadTimestamp(timestamp hlc.Timestamp) {
 	replica := queue.replica
 	queue.requestedTimestamp = max(queue.requestedTimestamp, timestamp)
-	if leadership := replica.leadership; leadership != nil {
+	switch leadership := replica.leadership; {
+	case leadership != nil && leadership.checkLogBudget(0) == nil:
 		// highestLogTimestamp may be that of an entry which an earlier leader has overwritten.
 		if timestamp > replica.state.HighestTimestamp && replica.state.AppliedIndex == replica.raft.GetLastIndex() {
 			timestamp = max(timestamp, replica.highestLogTimestamp+1)
 		}
-		leadership.proposer.requestedTimestamp = max(leadership.proposer.requestedTimestamp, timestamp)
+		leadership.proposer.readTimestamp = max(leadership.proposer.readTimestamp, timestamp)
 		replica.markChanged()
-	} else if replica.leaderID != 0 {
+	case leadership == nil && replica.leaderID != 0:
 		replica.sendMessage(replica.leaderID, &Message{Kind: KindTimestampRequest, Term: replica.raft.GetTerm(), Timestamp: timestamp})
+	}
+}
+
+// requestTimestamp makes a leader commit an entry at or above timestamp and its clock, even beyond the log budget.
+func (queue *readQueue) requestTimestamp(timestamp hlc.Timestamp) {
+	if leadership := queue.replica.leadership; leadership != nil {
+		leadership.proposer.requestedTimestamp = max(leadership.proposer.requestedTimestamp, timestamp)
+		queue.replica.markChanged()
 	}
 }
 

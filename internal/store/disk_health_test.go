@@ -5,14 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
 	"github.com/wilvane/tidemark/internal/identity"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 // hangingFS blocks the reads of the files that it opens, from a send on started until release is closed.
@@ -236,7 +234,7 @@ func TestShardWithThreeFullDisksServesAReadAboveItsLastEntry(t *testing.T) {
 	cluster.world.RunFor(time.Second)
 	require.Equal(t, "value", cluster.get("key"))
 	request := makeGet("key", uint64(leader.store.options.Clock.GetPhysicalTime()))
-	assert.NotNil(knownbug.ExpectFailure(t, "full-disk-first-page"), cluster.sendRequest(leader, request, 5*time.Second).GetGet())
+	require.NotNil(t, cluster.sendRequest(leader, request, 5*time.Second).GetGet())
 
 	for _, node := range full {
 		require.NoError(t, node.fileSystem.Remove("/data/filler"))

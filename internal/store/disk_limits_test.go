@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -15,7 +14,6 @@ import (
 	"github.com/wilvane/tidemark/internal/env/memfs"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
-	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
@@ -229,7 +227,7 @@ func TestRemovalWaitsForDiskSpace(t *testing.T) {
 	cluster.waitUntil("the removal", 2*time.Second, func() bool { return full.store.stats.RemovedReplicas == 1 })
 }
 
-// proposeGCAdvance proposes a command that no disk state refuses.
+// proposeGCAdvance proposes a command that only the log budget refuses.
 func (node *testNode) proposeGCAdvance() {
 	command := &shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: &shardpb.AdvanceGC{}}}
 	node.process.Post(func() { node.store.Propose(testShardID, command, func(shard.Result) {}) })
@@ -249,7 +247,7 @@ func TestShardWithoutAQuorumWithSpaceServesGetsAfterACommand(t *testing.T) {
 	leader.proposeGCAdvance()
 	cluster.world.RunFor(5 * time.Second)
 	response := cluster.sendRequest(cluster.waitForLeader(), makeGet("key", 0), 5*time.Second)
-	assert.NotNil(knownbug.ExpectFailure(t, "full-disk-handover"), response.GetGet())
+	require.NotNil(t, response.GetGet())
 }
 
 func TestFullLeaderKeepsTheSpaceForItsNextStart(t *testing.T) {
@@ -292,14 +290,8 @@ func TestFullLeaderKeepsTheSpaceForItsNextStart(t *testing.T) {
 			usage, err := leader.fileSystem.GetDiskUsage("/data")
 			require.NoError(t, err)
 			const minFreeBytes uint64 = freeBytes * 3 / 4
-			if test.proposesCommands && test.fullCount == len(followers) {
-				assert.Greater(knownbug.ExpectFailure(t, "full-leader-cannot-restart"), usage.AvailableBytes, minFreeBytes)
-				return
-			}
 			require.Greater(t, usage.AvailableBytes, minFreeBytes)
-			if !test.proposesCommands {
-				require.NotNil(t, cluster.sendRequest(leader, makeGet("key", 0), time.Second).GetGet())
-			}
+			require.NotNil(t, cluster.sendRequest(cluster.waitForLeader(), makeGet("key", 0), time.Second).GetGet())
 			leader.kill()
 			cluster.startNode(leader)
 			for _, node := range append(followers[:test.fullCount], leader) {

@@ -31,8 +31,8 @@ func (budgets Budgets) getLogReserve(usage env.DiskUsage) uint64 {
 //
 //	reserve     1/2              1/4             1/8             1/16            0
 //	|------------|----------------|---------------|---------------|---------------|
-//	 point        compactions and  range deletes   commands that   the node's
-//	 deletes      checkpoints                      free space      next start
+//	 point        compactions and  range deletes   commands that   the log budget, and
+//	 deletes      checkpoints                      free space      the node's next start
 func (store *Store) judgeDiskSpace(usage env.DiskUsage) replica.DiskState {
 	const maxStartReserveBytes = 32 << 20
 	reserveBytes := store.options.Budgets.getDiskReserve(usage)
@@ -41,7 +41,8 @@ func (store *Store) judgeDiskSpace(usage env.DiskUsage) replica.DiskState {
 		RefusesPuts:         usage.AvailableBytes < reserveBytes,
 		RefusesPointDeletes: store.judgePointDeletes(usage.AvailableBytes, reserveBytes),
 		RefusesWrites:       usage.AvailableBytes < 2*startReserveBytes,
-		RefusesEntries:      usage.AvailableBytes < startReserveBytes,
+		LimitsLog:           usage.AvailableBytes < startReserveBytes,
+		AvailableBytes:      int64(usage.AvailableBytes),
 	}
 }
 
@@ -156,6 +157,12 @@ func (store *Store) reclaimFiles() {
 		}
 		store.maintenance.isReclaiming, store.maintenance.isDiskFull, store.maintenance.diskUsage = false, isFull, usage
 		store.maintenance.refusesPointDeletes = diskState.RefusesPointDeletes
-		store.host.SetDiskState(diskState)
+		refusedWrites := store.host.RefusesWrites()
+		if store.host.SetDiskState(diskState); diskState.RefusesWrites && !refusedWrites {
+			// The leader of an idle shard learns the state from the response to its heartbeat, before it logs a write that cannot commit.
+			for local := range store.listReplicas() {
+				local.replica.QueryLeader()
+			}
+		}
 	})
 }

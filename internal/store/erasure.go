@@ -145,7 +145,9 @@ func (store *Store) proposeMaintenance(local *localShard, physicalTime hlc.Times
 	heldThreshold := min(threshold, state.GCPolicy.GetHeldTimestamp(local.span))
 	// After the history was raised, threshold stays below the shard's for the added time.
 	isEvictionDue := threshold < state.GCThreshold && now >= local.nextGCTime+interval
-	if now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue || store.isEarlyGCDue(local, heldThreshold) {
+	isStepDue := now >= local.nextGCTime && state.GCThreshold.Add(interval) <= threshold || isEvictionDue
+	// A step that frees no space must not spend the log budget, which reads need.
+	if isStepDue && !leader.NeedsLogBudget() || store.isEarlyGCDue(local, heldThreshold) {
 		local.nextGCTime = now + min(interval, time.Minute)/2
 		advance := &shardpb.AdvanceGC{Threshold: uint64(threshold), PassesUnresolvedWrites: true}
 		leader.Propose(&shardpb.Command{Kind: &shardpb.Command_AdvanceGc{AdvanceGc: advance}}, retryFailure)

@@ -174,8 +174,12 @@ func (store *Store) handleTimestampPoll(_ identity.NodeID, _ *storepb.HighestTim
 }
 
 // PollVoter raises the node's floor, and calls done once that is durable. done gets the report of the
-// local replica of shard id at the time of the call, or nil if there is no verified one.
+// local replica of shard id at the time of the call, or nil if there is no verified one, or no log budget for floor.
 func (store *Store) PollVoter(id identity.ShardID, floor hlc.Timestamp, done func(*storepb.VoterReport)) {
+	if !store.host.CanSyncFloor(floor) {
+		done(nil)
+		return
+	}
 	store.host.RaiseFloor(floor)
 	var report *storepb.VoterReport
 	if voter, _ := store.findReplica(id); voter != nil {
