@@ -116,8 +116,10 @@ func (leadership *leadership) transferToNodeWithSpace() {
 	if !leadership.hasQuorumWithSpace(worstFlag, true) {
 		return
 	}
+	acceptsRecentLag := replica.host.isLogLimited() || replica.lag.lag >= lagMemory
 	for _, follower := range leadership.followers {
-		if !follower.needsHeartbeat && follower.diskFlags&worstFlag == 0 && replica.TransferLeadership(follower.ID.GetNode()) == nil {
+		isCandidate := !follower.needsHeartbeat && follower.diskFlags&worstFlag == 0 && (acceptsRecentLag || !follower.hasRecentLag)
+		if isCandidate && replica.TransferLeadership(follower.ID.GetNode()) == nil {
 			return
 		}
 	}

@@ -31,6 +31,9 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.lag.isLagging() {
 		flags |= flagLagging
 	}
+	if replica.lag.hasRecentLag() {
+		flags |= flagRecentLag
+	}
 	return flags
 }
 

@@ -14,6 +14,10 @@ const LagThreshold = time.Second
 // gap to LagThreshold keeps replicas that are equally slow from passing the leadership around.
 const maxLeaderLag = 3 * LagThreshold
 
+// lagMemory is how long a replica that has lagged is no successor of a lagging leader. Equally slow
+// replicas lag at different times. A leader that has lagged for as long itself takes such a successor.
+const lagMemory = 20 * time.Second
+
 // lagMonitor measures how long a replica takes to apply an entry after it learns of its commit.
 type lagMonitor struct {
 	replica *Replica
@@ -24,6 +28,12 @@ type lagMonitor struct {
 	sampleTime  time.Duration
 	// lastDelay is the duration of the previous sample, and lag the longer of that and the current one.
 	lastDelay, lag time.Duration
+	// recentLagExpiry is lagMemory after the replica was last lagging.
+	recentLagExpiry time.Duration
+}
+
+func (monitor *lagMonitor) hasRecentLag() bool {
+	return monitor.recentLagExpiry != 0 && monitor.replica.host.Loop.GetMonotonicTime() < monitor.recentLagExpiry
 }
 
 func (monitor *lagMonitor) isLagging() bool { return monitor.lag >= LagThreshold }
@@ -48,7 +58,7 @@ func (monitor *lagMonitor) measureLag(now time.Duration) {
 	appliedIndex := replica.state.AppliedIndex
 	commitIndex := max(monitor.leaderCommitIndex, replica.raft.GetCommitIndex())
 	if appliedIndex >= commitIndex {
-		*monitor = lagMonitor{replica: replica, leaderCommitIndex: monitor.leaderCommitIndex}
+		*monitor = lagMonitor{replica: replica, leaderCommitIndex: monitor.leaderCommitIndex, recentLagExpiry: monitor.recentLagExpiry}
 		return
 	}
 	if appliedIndex >= monitor.sampleIndex {
@@ -58,6 +68,9 @@ func (monitor *lagMonitor) measureLag(now time.Duration) {
 		monitor.sampleIndex, monitor.sampleTime = commitIndex, now
 	}
 	monitor.lag = max(monitor.lastDelay, now-monitor.sampleTime)
+	if monitor.isLagging() {
+		monitor.recentLagExpiry = now + lagMemory
+	}
 	if replica.leadership != nil && monitor.lag >= maxLeaderLag {
 		replica.requestTick()
 	}

@@ -68,11 +68,12 @@ type follower struct {
 	ID identity.ReplicaID
 	*raft.Progress
 	// rank is its index in the order of succession.
-	rank        int
-	commitIndex uint64
-	isVerified  bool
-	diskFlags   messageFlags
-	isLagging   bool
+	rank         int
+	commitIndex  uint64
+	isVerified   bool
+	diskFlags    messageFlags
+	isLagging    bool
+	hasRecentLag bool
 	// isMissing is set from a KindMissing until the next response.
 	isMissing bool
 	// needsHeartbeat is true until it responds after a change of its liveness or rank.
@@ -165,6 +166,7 @@ func (leadership *leadership) recordFollowerResponse(message *Message) {
 	}
 	follower.isVerified, follower.needsHeartbeat, follower.isMissing = message.hasFlag(flagVerified), false, false
 	follower.diskFlags, follower.isLagging = message.flags&diskFlags, message.hasFlag(flagLagging)
+	follower.hasRecentLag = message.hasFlag(flagRecentLag)
 	follower.commitIndex = max(follower.commitIndex, response.CommitIndex)
 	if response.Type == raft.AppendResponse && !response.IsRejected && response.Index > follower.MatchIndex {
 		follower.progressTime = leadership.replica.host.Loop.GetMonotonicTime()

@@ -88,6 +88,7 @@ const (
 	flagNoWrites                                // DiskState.RefusesWrites of the sender.
 	flagLogLimited                              // DiskState.LimitsLog of the sender.
 	flagNoEntries                               // The sender's node has spent its log budget.
+	flagRecentLag                               // The sender has lagged within lagMemory.
 )
 
 // Message goes from one replica of a shard to another.

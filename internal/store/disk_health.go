@@ -15,16 +15,24 @@ import (
 // maxBurstDelay is the longest that a burst of writes explains for a table operation, or for a pause of the applies.
 const maxBurstDelay = 2 * time.Second
 
+// maxSlowTableDelay separates tables that are slow from those that are stalled. A slow volume would otherwise
+// alternate between both states at each flush.
+const maxSlowTableDelay = 10 * time.Second
+
 // operationTracker bounds the age of the oldest unfinished operation from below, without a lock or a clock.
 // New operations join the current generation, which ends as soon as the previous one has no operations left.
 type operationTracker struct {
 	generation    atomic.Uint32
 	pendingCounts [2]atomic.Int32
+	// hasWritten is whether a write has returned since the last advanceAge.
+	hasWritten atomic.Bool
 
 	// The other fields belong to the loop. age is the time since the previous generation ended. peakAges
-	// are its maxima in the current and the previous period of liveness.Probation, which has lasted for periodTime.
+	// are the maxima of that and of the pause in the current and the previous period of liveness.Probation, which has lasted for periodTime.
 	age, periodTime time.Duration
 	peakAges        [2]time.Duration
+	// timeWithoutWrite is the time since a write last returned.
+	timeWithoutWrite time.Duration
 }
 
 // pendingOperation is the counter that includes one operation.
@@ -40,40 +48,48 @@ func (tracker *operationTracker) startOperation() pendingOperation {
 func (operation pendingOperation) finishOperation() { operation.count.Add(-1) }
 
 // advanceAge runs once per maintenanceInterval. It counts its calls, so a pause of the process ages no operation.
-func (tracker *operationTracker) advanceAge() {
+// pause is how long the applies have waited for a flush.
+func (tracker *operationTracker) advanceAge(pause time.Duration) {
 	if tracker.pendingCounts[(tracker.generation.Load()+1)%2].Load() == 0 {
 		tracker.generation.Add(1)
 		tracker.age = 0
 	} else {
 		tracker.age += maintenanceInterval
 	}
+	if tracker.timeWithoutWrite += maintenanceInterval; tracker.hasWritten.Swap(false) {
+		tracker.timeWithoutWrite = 0
+	}
 	if tracker.periodTime += maintenanceInterval; tracker.periodTime >= liveness.Probation {
 		tracker.periodTime, tracker.peakAges = 0, [2]time.Duration{0, tracker.peakAges[0]}
 	}
-	tracker.peakAges[0] = max(tracker.peakAges[0], tracker.age)
+	tracker.peakAges[0] = max(tracker.peakAges[0], tracker.age, pause)
 }
 
 // getTableDelay returns by how much the tables' volume exceeds maxBurstDelay. It uses the peak age, because equally slow
-// nodes have their slow operations at different times, and would otherwise pass their leaderships around.
+// nodes have their slow operations and pauses at different times, and would otherwise pass their leaderships around.
 func (store *Store) getTableDelay() time.Duration {
-	return max(slices.Max(store.volumes.operations.peakAges[:])-maxBurstDelay, store.getPauseDelay())
+	return max(slices.Max(store.volumes.operations.peakAges[:])-maxBurstDelay, 0)
 }
 
-// getPauseDelay returns for how much longer than maxBurstDelay the applies have waited for a flush.
-func (store *Store) getPauseDelay() time.Duration {
+// getPauseDuration returns how long the applies have waited for a flush.
+func (store *Store) getPauseDuration() time.Duration {
 	if store.maintenance.pauseStartTime == 0 {
 		return 0
 	}
-	return max(store.options.Loop.GetMonotonicTime()-store.maintenance.pauseStartTime-maxBurstDelay, 0)
+	return store.options.Loop.GetMonotonicTime() - store.maintenance.pauseStartTime
 }
 
 // GetDiskFault returns why no quorum can rely on this node's disks, or nothing. Unlike a
 // liveness.Restriction it does not depend on the peers, whose disks may have the same fault.
 func (store *Store) GetDiskFault() string {
+	tracker, pause := &store.volumes.operations, store.getPauseDuration()
+	if !store.maintenance.isDiskFull { // Otherwise the writes may be those of a flush that does not fit.
+		pause = min(pause, tracker.timeWithoutWrite)
+	}
 	switch {
 	case store.host.RefusesWrites():
 		return "disk full"
-	case max(store.log.GetSyncDelay(), store.volumes.operations.age, store.getPauseDelay()) > maxBurstDelay:
+	case store.log.GetSyncDelay() > maxBurstDelay, max(tracker.age, pause) > maxSlowTableDelay:
 		return "disk stalled"
 	}
 	return ""
@@ -107,6 +123,7 @@ func (file trackedFile) StartReadahead(offset, length int64) {
 
 func (file trackedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer file.tracker.startOperation().finishOperation()
+	defer file.tracker.hasWritten.Store(true)
 	return file.File.WriteAt(data, offset)
 }
 

@@ -56,7 +56,7 @@ func (store *Store) runMaintenance() {
 		store.maintenance.nextSweepTime = now + sweepInterval - maintenanceInterval/2
 		store.sweepReplicas(now)
 	}
-	store.volumes.operations.advanceAge()
+	store.volumes.operations.advanceAge(store.getPauseDuration())
 	store.reclaimFiles()
 	store.saveLossRecord()
 	store.enforceBudgets()

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/env/simenv"
-	"github.com/wilvane/tidemark/internal/knownbug"
 )
 
 func TestEquallySlowFlushesCauseNoSeriesOfTransfers(t *testing.T) {
@@ -23,7 +23,7 @@ func TestEquallySlowFlushesCauseNoSeriesOfTransfers(t *testing.T) {
 		cluster.writeWithRetries(cluster.makePut(fmt.Sprint("key", index), value), time.Minute)
 		cluster.world.RunFor(100 * time.Millisecond)
 	}
-	assert.LessOrEqual(knownbug.ExpectFailure(t, "slow-tables-flapping"), cluster.countElections()-startCount, uint64(4))
+	assert.LessOrEqual(t, cluster.countElections()-startCount, uint64(4))
 }
 
 func TestSteadilySlowTablesReportAStableDiskFault(t *testing.T) {
@@ -37,5 +37,24 @@ func TestSteadilySlowTablesReportAStableDiskFault(t *testing.T) {
 			changeCount, previousFault = changeCount+1, fault
 		}
 	}
-	assert.LessOrEqual(knownbug.ExpectFailure(t, "slow-tables-flapping"), changeCount, 1)
+	assert.LessOrEqual(t, changeCount, 1)
+}
+
+func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	paused := cluster.waitForLeader()
+	paused.process.SetStalled(env.TaskFlush, true)
+	cluster.fillShard()
+	cluster.world.RunFor(2 * maxSlowTableDelay)
+	require.Equal(t, "disk stalled", paused.store.GetDiskFault())
+
+	file, err := paused.store.volumes.Create("/data/tables/slow")
+	require.NoError(t, err)
+	for offset := range int64(5) {
+		_, err = file.WriteAt([]byte{0}, offset)
+		require.NoError(t, err)
+		cluster.world.RunFor(maxSlowTableDelay / 2)
+		require.Empty(t, paused.store.GetDiskFault())
+	}
+	require.Greater(t, paused.store.getPauseDuration(), maxSlowTableDelay)
 }
