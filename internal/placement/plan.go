@@ -239,7 +239,8 @@ func (planner *planner) repairShards() {
 }
 
 // moveToNearestCopyset picks the copyset that needs the fewest new replicas, then the least
-// loaded one. If that one has no budget, the shard waits for it.
+// loaded one. If that one has no budget, the shard waits for it. If every copyset needs a node that cannot receive
+// the shard, a leaving voter is replaced outside the copysets.
 func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 	var best Copyset
 	lowestCount, lowestLoad := math.MaxInt, math.Inf(1)
@@ -262,7 +263,25 @@ func (planner *planner) moveToNearestCopyset(shard *plannedShard) {
 			consider(copyset)
 		}
 	}
+	if best == nil {
+		planner.visitReplacements(shard.voters, consider)
+	}
 	if best != nil && (lowestCount > 0 || planner.findSurplusVoter(shard.voters) != 0) && planner.canStartMove(shard, best) {
 		planner.startMove(shard, best)
+	}
+}
+
+// visitReplacements visits each set that has another node in place of a leaving voter, within that node's zone limit.
+func (planner *planner) visitReplacements(voters Copyset, visit func(Copyset)) {
+	for _, voter := range voters {
+		if !planner.GetNode(voter).IsLeaving {
+			continue
+		}
+		remaining := voters.Replace(voter, 0)
+		for _, node := range planner.nodes {
+			if !voters.Contains(node.ID) && planner.countInZone(remaining, node.Zone) < planner.zoneLimit {
+				visit(remaining.Replace(0, node.ID))
+			}
+		}
 	}
 }
