@@ -1,6 +1,6 @@
 # A full leader hands over although no quorum has space, and latest reads stop
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of the writes. `c2d327b` has it too.
 
@@ -9,14 +9,16 @@ State: partly fixed
 **Cause:** The leader chose a successor by the disk state of its last response, which was old, and did not check that a quorum had space.
 The followers refused the successor's first entry, so it confirmed no read.
 
-**Fix:** The leader asks its followers again, and hands over only once a quorum has answered that it has space.
+**Failed attempt:** Only waiting for a quorum with space [used up the space for the next start](bug-full-leader-cannot-restart.md). Handing over
+regardless after any command deferred the outage to the next step of the GC threshold.
 
-**What is left:** A leader that logs a command, such as a seal or its periodic GC threshold, still hands over without that quorum. So the fix
-only defers the outage, by at most about an eighth of `--history`. Keeping the leadership
-regardless [used up the space for its next start](bug-full-leader-cannot-restart.md).
+**Fix:** The leader asks its followers again, and hands over only once a quorum has answered that it can log more. The
+[log budget](bug-full-leader-cannot-restart.md) bounds its log meanwhile, and lets a successor commit its first entry.
 
-**Test:** `TestFullLeaderKeepsServingWhileNoQuorumHasSpace` in `internal/store`. `TestShardWithoutAQuorumWithSpaceServesGetsAfterACommand` has the
-remainder as an expected failure.
+An idle follower also contacts its leader when it begins to refuse writes. The first purge used to be logged on the old state, and timed out instead of
+failing with `DISK_FULL`.
 
-**Cost:** The handover of an idle shard starts 200 ms later. A leader that fails while a majority is this full
-[still has no successor that serves](bug-full-disk-first-page.md).
+**Test:** `TestFullLeaderKeepsServingWhileNoQuorumHasSpace`, `TestShardWithoutAQuorumWithSpaceServesGetsAfterACommand` and
+`TestIdleShardRefusesTheFirstRangeDeleteAfterItsDisksFill` in `internal/store`. The reproduction on five processes passes.
+
+**Cost:** The handover of an idle shard starts 200 ms later.

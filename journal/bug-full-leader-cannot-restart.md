@@ -1,22 +1,31 @@
 # A full leader spends the space for its next start, and then cannot start
 
-State: partly fixed
+State: fixed
 
 **Found by:** a model tester of splits and disks.
 
 **How it showed:** A leader had 2 MiB free, and two followers were as full or down. About 600 latest scans of two shards took its last byte.
 Its next start exited with `no space left on device`. No data was lost.
 
-**Cause:** Each such scan logs an entry for its timestamp. The handover was the only bound on a leader's log, and
-[a fix](bug-full-disk-handover.md) had made it wait for a quorum with space.
+**Cause:** In the last sixteenth of the reserve, followers refused every entry, and the leader refused none. The handover was the only bound on
+its log, but a successor could not commit its first entry. So the leader either [handed over and reads stopped](bug-full-disk-handover.md), or stayed
+and filled its disk. Cutoff polls and the log's extension with zeros had no bound either.
 
-**Fix:** In the last sixteenth of the reserve, a leader logs no entry for a read. Once it logs any other entry, it hands over without waiting for
-that quorum, as it did before.
+**Failed attempts:** Waiting for a quorum with space caused this bug. Logging no entry for a read then
+[blocked scans](bug-full-leader-blocks-scans.md), and left the commands unbounded.
 
-**What is left:** A leader none of whose followers has space has no successor, and still logs the commands that are never refused, such as seals and GC thresholds.
-By reading, `c2d327b` does so too. Withholding them was not attempted: some of them free space.
+**Fix:** One rule replaces both. In the last sixteenth the log has a budget, an eighth of the space that is free:
 
-**Test:** `TestFullLeaderKeepsTheSpaceForItsNextStart` in `internal/store`, with the remainder as an expected failure.
+- A leader logs only what fits in its own budget and in those of a quorum, and refuses the rest at once. That includes the directory's writes.
+- It hands over only to a quorum that has newly reported that it can log more.
+- Followers accept up to a quarter of the space. The difference is for elections, rejoins and moves, which the leader does not refuse.
 
-**Cost:** While such a node leads a shard, reads above the shard's last entry fail, including latest scans of several shards. That also holds for a
-cluster of one node.
+A node without budget also syncs no floor for a cutoff. The regular steps of the GC threshold wait while every quorum needs a budget; those that free
+space do not. An extension of the log takes at most 1/128 of the free space. Followers report two more flags, in peer protocol 5.
+
+**Test:** `TestFullLeaderKeepsTheSpaceForItsNextStart`, `TestShardWithoutLogBudgetSurvivesAFailoverAndRestarts`, `TestIdleFullShardKeepsItsLogBudget`
+and `TestCutoffPollsLeaveTheSpaceForAStart` in `internal/store`. On five processes, 3,431 of 3,431 scans succeeded, the leader used 32 KiB, and it started again.
+
+**Cost:** A follower uses up to a quarter of the space that it used to keep, and each start renews the budget from what is left. A shard whose
+majority has spent its budget [refuses reads above its last entry](bug-full-disk-first-page.md). A node from which
+[another program takes the last byte](bug-foreign-full-disk-exit.md) still needs some space to start.
