@@ -1,19 +1,25 @@
 # Equally slow tables make leaderships and `status` flap
 
-State: open
+State: fixed
 
 **Found by:** a model tester of splits and disks.
 
 **How it showed:** During imports into five nodes whose `tables/` devices all wrote 2 MiB/s, six shards had 52 to 55 elections in 70 s, against
 9 to 16 with `c2d327b`. `status` alternated between `AVAILABLE` and `UNAVAILABLE`. No answer was wrong, and writes progressed about as before.
 
-**Cause:** The nodes' flushes pause the applies at different times. [A lagging leader](bug-split-on-stalled-tables.md) hands over to a follower
-that is between two flushes, and `GetDiskFault` has no hysteresis. By reading, the pause also counts as disk delay without the peak that
+**Cause:** The nodes' flushes pause the applies at different times. [A lagging leader](bug-split-on-stalled-tables.md) handed over to a follower
+that was between two flushes, and `GetDiskFault` took each slow flush for a stall. The pause also counted as disk delay without the peak that
 [damps file operations](bug-hung-tables-reads.md).
 
-**Failed attempt:** Without the lagging leader's handover, the first test below still has 17 elections instead of 30.
+**Failed attempts:** Without the lagging leader's handover, the first test below still had 17 elections instead of 30. Only raising the limit of the disk fault to 10 s
+left `status` flapping on real devices, whose pauses lasted longer. A peak for the fault was not tried: it would report a working cluster as steadily `UNAVAILABLE`.
 
-**What is left:** The lag, the pause and the disk fault each need a recent peak. That was not built, for lack of time. The changes that caused
-this stay, because without them one stalled volume stops a shard for good.
+**Fix:** The pause counts as disk delay by its peak of the last 10 to 20 s. A follower that has lagged within 20 s, which it reports with a new flag, succeeds a lagging
+leader only once that has lagged for 20 s. For `status`, the tables are stalled after one operation of 10 s, or after a pause of 10 s without any write to them.
 
-**Test:** `TestEquallySlowFlushesCauseNoSeriesOfTransfers` and `TestSteadilySlowTablesReportAStableDiskFault` in `internal/store`.
+**Test:** `TestEquallySlowFlushesCauseNoSeriesOfTransfers`, `TestSteadilySlowTablesReportAStableDiskFault`, `TestLongPauseIsADiskFaultOnlyWithoutTableWrites` and
+`TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag` in `internal/store`. Two runs of the reproduction had 5 and 23 elections and no `UNAVAILABLE` sample, against
+33 and 3 of 13 samples in one run before. The reproductions of [a hung device](bug-hung-tables-reads.md) and [a move on stalled tables](bug-move-on-stalled-tables.md) still pass.
+
+**Cost:** `status` and `node drain` count a voter with stalled tables for 10 s instead of 2 s; its leaderships move as early as before. After a pause of over 2.25 s that
+its peers did not have, a node leads nothing for 10 to 20 s. If every follower has just lagged, a leader that cannot apply keeps its shard for up to 20 s.

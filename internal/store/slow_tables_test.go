@@ -58,3 +58,22 @@ func TestLongPauseIsADiskFaultOnlyWithoutTableWrites(t *testing.T) {
 	}
 	require.Greater(t, paused.store.getPauseDuration(), maxSlowTableDelay)
 }
+
+func TestLeaderThatKeepsLaggingHandsOverToAFollowerWithRecentLag(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.put("key", "value")
+	stalled, followers := cluster.waitForLeader(), cluster.listFollowers()
+	for _, node := range cluster.nodes {
+		node.process.SetStalled(env.TaskFlush, true)
+	}
+	cluster.requestCheckpoints()
+	stalled.startSplit()
+	cluster.world.RunFor(10 * time.Second)
+	for _, node := range followers {
+		node.process.SetStalled(env.TaskFlush, false)
+	}
+	cluster.world.RunFor(5 * time.Second)
+	require.Equal(t, stalled.id, cluster.waitForLeader().id)
+	cluster.world.RunFor(10 * time.Second)
+	require.NotEqual(t, stalled.id, cluster.waitForLeader().id)
+}
