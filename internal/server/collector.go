@@ -13,6 +13,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/liveness"
 )
 
@@ -101,7 +102,7 @@ func (server *Server) sampleNode() nodeSample {
 		holdCount: len(node.Purges.ListHolds()), erasureDeadline: node.Purges.GetRetention().ErasureDeadline,
 		now: server.clock.GetPhysicalTime(), liveness: node.Liveness.GetStats(), corruptionCount: node.Store.GetStats().CorruptReplicas, stats: server.listStats()}
 	sample.offlineShardCount, sample.sealCount = node.Directory.CountOfflineShards(), node.Store.CountSeals()
-	expectedVoterCount := min(targetVoterCount, len(server.listMembers()))
+	minVoterCount := min(targetVoterCount, len(server.listMembers()))
 	for _, replica := range sample.status.Replicas {
 		descriptor, leaderID := replica.Route.Shard, identity.NodeID(replica.Route.LeaderNodeId)
 		if !replica.IsVerified {
@@ -112,6 +113,7 @@ func (server *Server) sampleNode() nodeSample {
 		}
 	}
 	for _, replica := range node.Store.ListReplicas() {
+		expectedVoterCount := max(minVoterCount, len(placement.GetVoters(replica.Descriptor))) // A destroyed voter is no member.
 		if replica.IsLeader && (replica.CountHealthyVoters() < expectedVoterCount || node.Store.GetDiskFault() != "") {
 			sample.underReplicatedCount++
 		}
