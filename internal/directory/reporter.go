@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/store"
@@ -121,7 +122,8 @@ func (directory *Directory) observeLocalRoute(route *pb.Route) {
 
 func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 	reporter.isInFlight, reporter.isRequested = true, false
-	reporter.nextReportTime = reporter.options.Loop.GetMonotonicTime() + minReportGap
+	sendTime := reporter.options.Loop.GetMonotonicTime()
+	reporter.nextReportTime = sendTime + minReportGap
 	reporter.stats.ReportCount++
 	waiters := reporter.waiters
 	reporter.waiters = nil
@@ -138,6 +140,7 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 			reporter.stats.FailedReportCount++
 			reporter.meter.forgetReports()
 		} else {
+			reporter.estimateTime(hlc.Timestamp(response.Feed.GetClockTimestamp()), reporter.options.Loop.GetMonotonicTime()-sendTime)
 			reporter.applyFeed(response.Feed)
 		}
 		reporter.isInFlight = false
@@ -152,6 +155,14 @@ func (reporter *reporter) sendReport(replicas []store.ReplicaInfo) {
 			waiter(response.Error)
 		}
 	})
+}
+
+// estimateTime serves a node without replicas, which has no peers to check its clock against. serviceTime may be zero.
+func (reporter *reporter) estimateTime(serviceTime hlc.Timestamp, roundTrip time.Duration) {
+	if clock := reporter.options.Clock; serviceTime != 0 {
+		// The service read its clock during the round trip, so that bounds the present time.
+		clock.SetEstimate(min(max(clock.GetReferenceTime(), serviceTime), serviceTime.Add(roundTrip)))
+	}
 }
 
 func (reporter *reporter) makeReport(replicas []store.ReplicaInfo) *directorypb.Report {

@@ -87,6 +87,9 @@ func (service *service) sendFeeds() {
 // first, and then the leader hints.
 func (service *service) makeFeed(report *directorypb.Report, pageCost int) (feed *directorypb.Feed, cost int) {
 	feed = &directorypb.Feed{ServiceId: service.id, ErasureEpoch: service.erasureEpoch, ClusterLoad: service.clusterLoad}
+	if clock := service.options.Clock; clock.HasReference() {
+		feed.ClockTimestamp = uint64(clock.GetReferenceTime())
+	}
 	feed.RecordEpoch = service.catalog.getCluster().GetEpoch()
 	check := service.nodes[identity.NodeID(report.Summary.NodeId)].addressCheck
 	feed.AddressFailure, feed.IsCheckingAddress = check.failure, check.isRunning

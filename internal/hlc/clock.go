@@ -21,6 +21,8 @@ type Clock struct {
 	highest   Timestamp
 	// referenceOrigin is the peers' median wall time at monotonic time zero, or zero if unknown.
 	referenceOrigin Timestamp
+	// estimateOrigin is the same for the time of SetEstimate.
+	estimateOrigin Timestamp
 	// The ranges hold the values of referenceOrigin in the period that ends at periodEnd, and in the one before.
 	currentRange, previousRange originRange
 	periodEnd                   time.Duration
@@ -48,7 +50,7 @@ func (clock *Clock) SetReference(median Timestamp) {
 	}
 	now := clock.source.GetMonotonicTime()
 	origin := median.Add(-now)
-	clock.referenceOrigin = origin
+	clock.referenceOrigin, clock.estimateOrigin = origin, origin
 	if now >= clock.periodEnd {
 		fresh := originRange{origin, origin}
 		clock.previousRange, clock.currentRange, clock.periodEnd = cmp.Or(clock.currentRange, fresh), fresh, now+rangePeriod
@@ -63,18 +65,26 @@ func (clock *Clock) GetRecentRange() (earliest, latest Timestamp) {
 	return min(current.lowest, previous.lowest).Add(now), max(current.highest, previous.highest).Add(now)
 }
 
-// ClearReference returns the clock to its state before SetReference.
+// SetEstimate records another node's reference, which the clock follows while it has none of its own.
+func (clock *Clock) SetEstimate(now Timestamp) {
+	clock.estimateOrigin = now.Add(-clock.source.GetMonotonicTime())
+}
+
+// HasEstimate reports whether the physical time has been checked against another clock.
+func (clock *Clock) HasEstimate() bool { return clock.estimateOrigin != 0 }
+
+// ClearReference keeps the last reference only as an estimate.
 func (clock *Clock) ClearReference() { clock.referenceOrigin = 0 }
 
 // HasReference reports whether a reference is set. Without one a wrong wall time goes unnoticed.
 func (clock *Clock) HasReference() bool { return clock.referenceOrigin != 0 }
 
-// GetReferenceTime returns the peers' median wall time, or the local one until that is known.
+// GetReferenceTime returns the peers' median wall time, or else the estimate, or else the local wall time.
 func (clock *Clock) GetReferenceTime() Timestamp {
-	if !clock.HasReference() {
+	if !clock.HasEstimate() {
 		return FromTime(clock.source.GetWallTime())
 	}
-	return clock.referenceOrigin.Add(clock.source.GetMonotonicTime())
+	return cmp.Or(clock.referenceOrigin, clock.estimateOrigin).Add(clock.source.GetMonotonicTime())
 }
 
 // GetPhysicalTime returns the local wall time, or the reference if the two disagree.

@@ -258,7 +258,7 @@ func (monitor *Monitor) runTick() {
 	monitor.publishDelays()
 	monitor.updateLinks()
 	monitor.updateClockReference()
-	if monitor.stats.ClockOffset.Abs() > monitor.options.Clock.GetMaxOffset() {
+	if clock := monitor.options.Clock; clock.HasReference() && monitor.stats.ClockOffset.Abs() > clock.GetMaxOffset() {
 		restrictions |= RestrictionClockOffset
 	}
 	monitor.setRestrictions(restrictions)
@@ -295,13 +295,13 @@ func (monitor *Monitor) getRemainingTime(state *peer, timeout time.Duration) tim
 // updateClockReference takes the median of the own and the peers' wall times. A peer that is down
 // keeps its last estimate, so that a partition cannot give two wrong clocks the majority.
 func (monitor *Monitor) updateClockReference() {
+	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
 	// The node's own time must not count as confirmed when its first replica arrives.
 	if hasReplicas := monitor.options.HasReplicas; hasReplicas != nil && !hasReplicas() {
 		monitor.options.Clock.ClearReference()
-		monitor.stats.ClockOffset = 0
+		monitor.stats.ClockOffset = time.Duration(wallTime - monitor.options.Clock.GetReferenceTime())
 		return
 	}
-	now, wallTime := monitor.options.Loop.GetMonotonicTime(), hlc.FromTime(monitor.options.Loop.GetWallTime())
 	wallTimes := append(monitor.wallTimes[:0], wallTime)
 	clock, nodeCount, maxWrongCount := monitor.options.Clock, 1+len(monitor.peers), maxWrongClockCount
 	for _, state := range monitor.sortedPeers {

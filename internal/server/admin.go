@@ -15,6 +15,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/liveness"
 	"github.com/wilvane/tidemark/internal/rpc"
 	"github.com/wilvane/tidemark/internal/version"
 )
@@ -218,7 +219,11 @@ func (server *Server) getNodeStatus(ctx context.Context, request *pb.GetNodeStat
 // describeReplicas returns the fields of the node's status that only the loop can read.
 func (server *Server) describeReplicas() *pb.NodeStatus {
 	status := &pb.NodeStatus{IsReady: !server.isStopping.Load() && server.node.Directory.CheckReadiness() == nil}
-	status.LeadRestriction = strings.Join(server.node.Liveness.GetRestrictions(server.identity.Load().NodeID).ListNames(), ", ")
+	restrictions := server.node.Liveness.GetRestrictions(server.identity.Load().NodeID)
+	if server.node.Liveness.GetStats().ClockOffset.Abs() > server.clock.GetMaxOffset() { // A node without replicas has only an estimate.
+		restrictions |= liveness.RestrictionClockOffset
+	}
+	status.LeadRestriction = strings.Join(restrictions.ListNames(), ", ")
 	status.GivenUpWrites = server.node.Store.ListGivenUpWrites()
 	for _, descriptor := range server.node.Directory.ListMissingReplicas() {
 		if server.node.Store.HasLostShard(descriptor.GetShardID()) {

@@ -2083,9 +2083,11 @@ type Feed struct {
 	AddressFailure    string `protobuf:"bytes,30,opt,name=address_failure,json=addressFailure,proto3" json:"address_failure,omitempty"`
 	IsCheckingAddress bool   `protobuf:"varint,31,opt,name=is_checking_address,json=isCheckingAddress,proto3" json:"is_checking_address,omitempty"`
 	// The directory shard's epoch. Unless it is the report's record_epoch, the records begin with the first.
-	RecordEpoch   uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecordEpoch uint64 `protobuf:"varint,40,opt,name=record_epoch,json=recordEpoch,proto3" json:"record_epoch,omitempty"`
+	// The service's clock reference, or zero if it has none.
+	ClockTimestamp uint64 `protobuf:"fixed64,71,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Feed) Reset() {
@@ -2191,6 +2193,13 @@ func (x *Feed) GetIsCheckingAddress() bool {
 func (x *Feed) GetRecordEpoch() uint64 {
 	if x != nil {
 		return x.RecordEpoch
+	}
+	return 0
+}
+
+func (x *Feed) GetClockTimestamp() uint64 {
+	if x != nil {
+		return x.ClockTimestamp
 	}
 	return 0
 }
@@ -3076,7 +3085,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x11mean_leader_count\x18\x02 \x01(\x01R\x0fmeanLeaderCount\x12*\n" +
 	"\x11mean_request_rate\x18\x03 \x01(\x01R\x0fmeanRequestRate\x12\x1d\n" +
 	"\n" +
-	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\xe0\x03\n" +
+	"mean_bytes\x18\x04 \x01(\x01R\tmeanBytes\"\x89\x04\n" +
 	"\x04Feed\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x06R\tserviceId\x12\x18\n" +
@@ -3090,7 +3099,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"peer_loads\x18\b \x03(\v2\x1f.tidemark.directory.v1.PeerLoadR\tpeerLoads\x12'\n" +
 	"\x0faddress_failure\x18\x1e \x01(\tR\x0eaddressFailure\x12.\n" +
 	"\x13is_checking_address\x18\x1f \x01(\bR\x11isCheckingAddress\x12!\n" +
-	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\"z\n" +
+	"\frecord_epoch\x18( \x01(\x04R\vrecordEpoch\x12'\n" +
+	"\x0fclock_timestamp\x18G \x01(\x06R\x0eclockTimestamp\"z\n" +
 	"\x11SetSettingRequest\x128\n" +
 	"\asetting\x18\x01 \x01(\v2\x1e.tidemark.directory.v1.SettingR\asetting\x12+\n" +
 	"\x11expected_sequence\x18\x02 \x01(\x06R\x10expectedSequence\"\x90\x06\n" +

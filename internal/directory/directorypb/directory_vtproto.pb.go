@@ -2030,6 +2030,14 @@ func (m *Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClockTimestamp))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.RecordEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordEpoch))
 		i--
@@ -3764,6 +3772,9 @@ func (m *Feed) SizeVT() (n int) {
 	}
 	if m.RecordEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecordEpoch))
+	}
+	if m.ClockTimestamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8931,6 +8942,16 @@ func (m *Feed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockTimestamp", wireType)
+			}
+			m.ClockTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15754,6 +15775,16 @@ func (m *Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 71:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockTimestamp", wireType)
+			}
+			m.ClockTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
