@@ -86,8 +86,18 @@ func (batch *Batch) RequireNotDeleted(requiresHistory bool) {
 	}
 }
 
-// SetSourceTimestamp marks the write of the preceding precondition's key as the undo of the version with the
-// timestamp source. RequireNotDeleted ignores such a delete. It changes no read and no range delete.
+// SetCheckedThrough extends the preceding RequireNotPurged: the caller has checked the receipts of the range deletes that
+// committed at or below timestamp, and the batch fails with ErrBelowGCThreshold if the history begins after it.
+func (batch *Batch) SetCheckedThrough(timestamp Timestamp) {
+	if match := batch.precondition.GetIfNotPurged(); match != nil {
+		match.CheckedThrough = uint64(timestamp)
+	} else {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "SetCheckedThrough must follow RequireNotPurged")
+	}
+}
+
+// SetSourceTimestamp marks the write of the preceding precondition's key as the undo of the version with the timestamp
+// source. RequireNotDeleted ignores such a delete, and Get returns source for such a put. It changes no row and no range delete.
 func (batch *Batch) SetSourceTimestamp(source Timestamp) {
 	if batch.precondition != nil {
 		batch.precondition.SourceTimestamp = uint64(source)

@@ -10,4 +10,4 @@ State: fixed
 - **Fix.** Both are reverted. The undo passes over only the import's own versions, and a purge with a cutoff before the export starts none. The
   reproduction keeps all 5,000 rows.
 - **Test.** `TestUndoKeepsTheKeyOfAFinishedImport` and `TestRetentionKeepsTheRowsThatAnImportHasWritten`.
-- **Cost.** Those two bugs are open again.
+- **Cost.** Those two bugs were open again.

@@ -8,4 +8,4 @@ State: fixed
 - **Cause.** The fix for [two overlapping imports](bug-import-two-runs-restore-purged.md) sent one version scan per row, one at a time.
 - **Fix.** That fix is reverted, so all rows of a chunk are restored concurrently. The reproduction keeps every row, and its undo takes 0.8 s.
 - **Test.** `TestUndoRestoresALiveRowWithoutAVersionScan`.
-- **Cost.** That bug is open again. As before, an overwritten version that has left the history [is not restored](bug-import-undo-stops-at-seal.md).
+- **Cost.** That bug was open again. As before, an overwritten version that has left the history [is not restored](bug-import-undo-stops-at-seal.md).

@@ -9,4 +9,4 @@ State: fixed
 - **Fix.** That fix is reverted. The journal also marks undone rows, because purges with later cutoffs repeated the undo too. The reproduction finishes
   in 2.1 s.
 - **Test.** `TestLaterPurgeDoesNotRepeatAnUndo` and `TestRetentionKeepsTheRowsThatAnImportHasWritten`.
-- **Cost.** That bug is open again. One byte of memory per row of a chunk that has an undone row.
+- **Cost.** That bug was open again. One byte of memory per row of a chunk that has an undone row.

@@ -469,7 +469,8 @@ type Precondition struct {
 	// No range delete may match.
 	IfNotPurged *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
 	// If not zero, the write of the key undoes the version with this timestamp. A write within one shard stores it, so
-	// that includes_point_deletes ignores such a delete. It changes no read and no range delete.
+	// that includes_point_deletes ignores such a delete, and Get returns it for such a put. It changes no row and no range delete.
+	// An import sets it to 1, which is no version's timestamp, on a put that it may undo later.
 	SourceTimestamp uint64 `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -551,8 +552,11 @@ type PurgeMatch struct {
 	IncludesPointDeletes bool `protobuf:"varint,3,opt,name=includes_point_deletes,json=includesPointDeletes,proto3" json:"includes_point_deletes,omitempty"`
 	// If nothing matches, the key is absent and committed_after is below the GC threshold, the write fails with BELOW_GC_THRESHOLD.
 	RequiresHistory bool `protobuf:"varint,4,opt,name=requires_history,json=requiresHistory,proto3" json:"requires_history,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not zero, the caller has checked the receipts of the range deletes that committed at or below this timestamp. If nothing
+	// matches and the GC threshold is above it, the write fails with BELOW_GC_THRESHOLD.
+	CheckedThrough uint64 `protobuf:"fixed64,5,opt,name=checked_through,json=checkedThrough,proto3" json:"checked_through,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PurgeMatch) Reset() {
@@ -611,6 +615,13 @@ func (x *PurgeMatch) GetRequiresHistory() bool {
 		return x.RequiresHistory
 	}
 	return false
+}
+
+func (x *PurgeMatch) GetCheckedThrough() uint64 {
+	if x != nil {
+		return x.CheckedThrough
+	}
+	return 0
 }
 
 type WriteRequest struct {
@@ -1123,8 +1134,10 @@ type GetResponse struct {
 	// Unset if the key is absent.
 	Row           *Row   `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	ReadTimestamp uint64 `protobuf:"fixed64,2,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The Precondition.source_timestamp that the row's write has stored, or zero.
+	SourceTimestamp uint64 `protobuf:"fixed64,3,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
@@ -1167,6 +1180,13 @@ func (x *GetResponse) GetRow() *Row {
 func (x *GetResponse) GetReadTimestamp() uint64 {
 	if x != nil {
 		return x.ReadTimestamp
+	}
+	return 0
+}
+
+func (x *GetResponse) GetSourceTimestamp() uint64 {
+	if x != nil {
+		return x.SourceTimestamp
 	}
 	return 0
 }
@@ -2705,13 +2725,14 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
 	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\x12;\n" +
 	"\rif_not_purged\x18\x04 \x01(\v2\x17.tidemark.v1.PurgeMatchR\vifNotPurged\x12)\n" +
-	"\x10source_timestamp\x18\x05 \x01(\x06R\x0fsourceTimestamp\"\xc3\x01\n" +
+	"\x10source_timestamp\x18\x05 \x01(\x06R\x0fsourceTimestamp\"\xec\x01\n" +
 	"\n" +
 	"PurgeMatch\x12+\n" +
 	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
 	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x124\n" +
 	"\x16includes_point_deletes\x18\x03 \x01(\bR\x14includesPointDeletes\x12)\n" +
-	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\"\xf1\x03\n" +
+	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\x12'\n" +
+	"\x0fchecked_through\x18\x05 \x01(\x06R\x0echeckedThrough\"\xf1\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +
@@ -2757,10 +2778,11 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12&\n" +
-	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"X\n" +
+	"\x0freplica_node_id\x18\x03 \x01(\rR\rreplicaNodeId\"\x83\x01\n" +
 	"\vGetResponse\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tidemark.v1.RowR\x03row\x12%\n" +
-	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"L\n" +
+	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\x12)\n" +
+	"\x10source_timestamp\x18\x03 \x01(\x06R\x0fsourceTimestamp\"L\n" +
 	"\x0fMultiGetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12%\n" +
 	"\x0eread_timestamp\x18\x02 \x01(\x06R\rreadTimestamp\"_\n" +

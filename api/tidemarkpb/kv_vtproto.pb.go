@@ -364,6 +364,12 @@ func (m *PurgeMatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckedThrough != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedThrough))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.RequiresHistory {
 		i--
 		if m.RequiresHistory {
@@ -883,6 +889,12 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceTimestamp))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.ReadTimestamp != 0 {
 		i -= 8
@@ -2462,6 +2474,9 @@ func (m *PurgeMatch) SizeVT() (n int) {
 	if m.RequiresHistory {
 		n += 2
 	}
+	if m.CheckedThrough != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2652,6 +2667,9 @@ func (m *GetResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReadTimestamp != 0 {
+		n += 9
+	}
+	if m.SourceTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3940,6 +3958,16 @@ func (m *PurgeMatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RequiresHistory = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedThrough", wireType)
+			}
+			m.CheckedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5136,6 +5164,16 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReadTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimestamp", wireType)
+			}
+			m.SourceTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -9163,6 +9201,16 @@ func (m *PurgeMatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RequiresHistory = bool(v != 0)
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedThrough", wireType)
+			}
+			m.CheckedThrough = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedThrough = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10366,6 +10414,16 @@ func (m *GetResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReadTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTimestamp", wireType)
+			}
+			m.SourceTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

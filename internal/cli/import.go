@@ -74,12 +74,7 @@ type importer struct {
 	printTime time.Time
 	// undoneKey is that of the first imported row that was removed again, although its order against the purge is unknown.
 	undoneKey []byte
-	// replacedVersions holds the import's versions in a purge's window that a later write has replaced.
-	// restoredVersions holds those that have restored an overwritten row.
-	replacedVersions, restoredVersions map[versionKey]bool
-	// countedVersions holds the replaced versions that are counted as purged.
-	countedVersions map[versionKey]bool
-	// restoreError describes the first overwritten row that could not be restored.
+	// restoreError describes the first overwritten row that could not be restored, or undo that could not be recorded.
 	restoreError error
 	// hasUnknownWrites is set if a write that the journal lacks may have been applied.
 	hasUnknownWrites bool
@@ -125,7 +120,6 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		return err
 	}
 	load := &importer{app: app, ctx: ctx, flags: flags, chunkKeys: map[string]bool{}, printTime: time.Now()}
-	load.replacedVersions, load.restoredVersions, load.countedVersions = map[versionKey]bool{}, map[versionKey]bool{}, map[versionKey]bool{}
 	load.purges = purgeFilter{app: app, exportTimestamp: hlc.Timestamp(flags.exportTimestamp), knownPurgeIDs: map[string]bool{}}
 	if !flags.restoresPurged {
 		if load.journal, err = app.createImportJournal(); err != nil {
@@ -145,6 +139,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 			formatTime(uint64(flags.exportTimestamp)), formatTime(routes.ClockTimestamp))
 	}
 	load.clusterID, load.purges.startTimestamp = routes.ClusterId, hlc.Timestamp(routes.ClockTimestamp)
+	load.purges.checkedThrough = load.purges.startTimestamp
 	app.addEndpoints(routes)
 	inputError := readLines(input, load.readLine)
 	if inputError == nil && load.header != nil && load.footer == nil {

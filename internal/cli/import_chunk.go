@@ -67,10 +67,47 @@ func (load *importer) sendChunk() {
 	load.chunk, load.chunkBytes = nil, 0
 	clear(load.chunkKeys)
 	if !load.flags.restoresPurged {
+		if load.purges.areReceiptsDue() {
+			if load.failure = load.refreshReceipts(load.ctx); load.failure != nil {
+				return
+			}
+		}
 		if rows, load.failure = load.removePurgedRows(rows, &counts); load.failure != nil {
 			return
 		}
 	}
+	waitForWrites := load.startWrites(rows, &counts)
+	load.waitForChunk = func() (importCounts, error) {
+		uncheckedRows, err := waitForWrites()
+		for err == nil && len(uncheckedRows) > 0 {
+			if uncheckedRows, err = load.recheckRows(uncheckedRows, &counts); err == nil {
+				uncheckedRows, err = load.startWrites(uncheckedRows, &counts)()
+			}
+		}
+		return counts, err
+	}
+}
+
+// recheckRows is removePurgedRows with a new listing, which covers the purges that have left the history since the last.
+func (load *importer) recheckRows(rows []client.Row, counts *importCounts) ([]client.Row, error) {
+	routes, err := load.cluster.GetRoutes(load.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := load.purges.listReceipts(load.ctx); err != nil {
+		return nil, fmt.Errorf("list the purges since the export: %w", err)
+	}
+	if err := load.purges.checkExpiry(); err != nil {
+		return nil, err
+	}
+	load.purges.checkedThrough = max(load.purges.checkedThrough, client.Timestamp(routes.ClockTimestamp))
+	return load.removePurgedRows(rows, counts)
+}
+
+// startWrites starts to write rows. The returned function adds their results to counts, except those of uncheckedRows: the
+// shards have refused these, because the history begins after purgeFilter.checkedThrough.
+func (load *importer) startWrites(rows []client.Row, counts *importCounts) (waitForWrites func() (uncheckedRows []client.Row, _ error)) {
+	checkedThrough := load.purges.checkedThrough
 	ctx, cancel := load.ctx, context.CancelFunc(func() {})
 	if !load.flags.restoresPurged {
 		ctx, cancel = load.newJournaledContext(ctx)
@@ -85,6 +122,9 @@ func (load *importer) sendChunk() {
 		}
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
+			if batch.SetCheckedThrough(checkedThrough); load.flags.overwritesRows {
+				batch.SetSourceTimestamp(undoableSource)
+			}
 			if !load.flags.restoresDeleted {
 				// A row of this cluster's export existed here, so its absence needs an explanation.
 				batch.RequireNotDeleted(load.header != nil && load.header.ClusterID == load.clusterID)
@@ -95,7 +135,7 @@ func (load *importer) sendChunk() {
 			done(err)
 		})
 	})
-	load.waitForChunk = func() (_ importCounts, failure error) {
+	return func() (uncheckedRows []client.Row, failure error) {
 		defer cancel()
 		var written []journalRow
 		var sealed []client.Row
@@ -106,16 +146,28 @@ func (load *importer) sendChunk() {
 			if errors.Is(result, client.ErrSealed) {
 				sealed = append(sealed, rows[index])
 				continue
+			} else if threshold := getGCThreshold(result); checkedThrough != 0 && threshold > checkedThrough {
+				// The threshold is a lower bound for the next listing, also if the clock of the node that is asked is behind.
+				uncheckedRows, load.purges.checkedThrough = append(uncheckedRows, rows[index]), max(load.purges.checkedThrough, threshold)
+				continue
 			} else if result == nil {
 				written = append(written, journalRow{rows[index].Key, commitTimestamps[index], load.purges.getComparableTimestamp(rows[index])})
 			}
-			failure = cmp.Or(failure, load.countResult(rows[index], result, &counts))
+			failure = cmp.Or(failure, load.countResult(rows[index], result, counts))
 		}
 		if !load.flags.restoresPurged {
-			failure = cmp.Or(failure, load.journal.appendRows(written))
+			failure = cmp.Or(failure, load.journal.appendRows(written, false))
 		}
-		return counts, cmp.Or(failure, load.countSealedRows(sealed, &counts))
+		return uncheckedRows, cmp.Or(failure, load.countSealedRows(sealed, counts))
 	}
+}
+
+// getGCThreshold returns the threshold of an ErrBelowGCThreshold, and zero for any other result.
+func getGCThreshold(result error) client.Timestamp {
+	if failure, isFound := errors.AsType[*client.Error](result); isFound && errors.Is(result, client.ErrBelowGCThreshold) {
+		return failure.Timestamp
+	}
+	return 0
 }
 
 // findExistingRows reports for each row whether its key exists and is to be left as it is.
@@ -156,11 +208,6 @@ func (load *importer) refreshReceipts(ctx context.Context) error {
 
 // removePurgedRows returns the rows that no receipt excludes, and counts the others.
 func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) ([]client.Row, error) {
-	if load.purges.areReceiptsDue() {
-		if err := load.refreshReceipts(load.ctx); err != nil {
-			return nil, err
-		}
-	}
 	byVerdict := map[purgeVerdict][]client.Row{}
 	for _, row := range rows {
 		verdict := load.purges.classifyRow(row)

@@ -28,25 +28,24 @@ type importJournal struct {
 
 // journalChunk locates the records of one chunk, and bounds their keys and timestamps.
 type journalChunk struct {
-	offset                     int64
-	length, rowCount           int
-	span                       keyspan.Span
-	minTimestamp, maxTimestamp hlc.Timestamp
-	minSourceTimestamp         hlc.Timestamp
+	offset                           int64
+	length, rowCount                 int
+	span                             keyspan.Span
+	maxTimestamp, minSourceTimestamp hlc.Timestamp
+	// holdsUndos is set if the rows are the puts of an undo, and not the file's.
+	holdsUndos bool
 	// unwritten holds the records if the file has refused them.
 	unwritten []byte
 	// isUndone is indexed by row, and is nil before the chunk's first undo.
 	isUndone []bool
 }
 
-// markUndone excludes the rows at rowIndexes, which are no longer their keys' latest versions, from later undos.
-func (chunk *journalChunk) markUndone(rowIndexes []int) {
-	if chunk.isUndone == nil && len(rowIndexes) > 0 {
+// markUndone excludes the row at rowIndex, which is undone or replaced for good, from later undos.
+func (chunk *journalChunk) markUndone(rowIndex int) {
+	if chunk.isUndone == nil {
 		chunk.isUndone = make([]bool, chunk.rowCount)
 	}
-	for _, index := range rowIndexes {
-		chunk.isUndone[index] = true
-	}
+	chunk.isUndone[rowIndex] = true
 }
 
 // journalHeaderBytes precede each key: its two timestamps, and its length.
@@ -61,11 +60,11 @@ func (app *app) createImportJournal() (*importJournal, error) {
 	return &importJournal{file: file}, os.Remove(file.Name())
 }
 
-func (journal *importJournal) appendRows(rows []journalRow) error {
+func (journal *importJournal) appendRows(rows []journalRow, areUndos bool) error {
 	if len(rows) == 0 {
 		return nil
 	}
-	chunk := journalChunk{offset: journal.size, rowCount: len(rows), minTimestamp: hlc.MaxTimestamp, minSourceTimestamp: hlc.MaxTimestamp}
+	chunk := journalChunk{offset: journal.size, rowCount: len(rows), minSourceTimestamp: hlc.MaxTimestamp, holdsUndos: areUndos}
 	firstKey, lastKey := string(rows[0].Key), string(rows[0].Key)
 	var records []byte
 	for _, row := range rows {
@@ -74,7 +73,7 @@ func (journal *importJournal) appendRows(rows []journalRow) error {
 		chunk.minSourceTimestamp = min(chunk.minSourceTimestamp, row.sourceTimestamp)
 		records = append(binary.LittleEndian.AppendUint32(records, uint32(len(row.Key))), row.Key...)
 		firstKey, lastKey = min(firstKey, string(row.Key)), max(lastKey, string(row.Key))
-		chunk.minTimestamp, chunk.maxTimestamp = min(chunk.minTimestamp, row.Timestamp), max(chunk.maxTimestamp, row.Timestamp)
+		chunk.maxTimestamp = max(chunk.maxTimestamp, row.Timestamp)
 	}
 	chunk.length, chunk.span = len(records), keyspan.Span{Start: []byte(firstKey), End: keyspan.GetSuccessor([]byte(lastKey))}
 	if _, err := journal.file.WriteAt(records, chunk.offset); err != nil {
@@ -86,12 +85,11 @@ func (journal *importJournal) appendRows(rows []journalRow) error {
 	return nil
 }
 
-// findOverlappedRows returns the rows of chunk that were written between the cutoff and the commit of one of purges,
-// whose source that cutoff may cover, and that are not yet undone. It also returns their indexes in chunk.
+// findOverlappedRows returns the rows of chunk that were written after the cutoff of one of purges, whose source that
+// cutoff may cover, and that are not yet undone. It also returns their indexes in chunk.
 func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []tombstone.Tombstone) (rows []journalRow, rowIndexes []int, err error) {
 	purges = slices.DeleteFunc(slices.Clone(purges), func(purge tombstone.Tombstone) bool {
-		return chunk.maxTimestamp <= purge.Cutoff || chunk.minTimestamp > purge.Commit || chunk.minSourceTimestamp > purge.Cutoff ||
-			!purge.Span.Overlaps(chunk.span)
+		return chunk.maxTimestamp <= purge.Cutoff || chunk.minSourceTimestamp > purge.Cutoff || !purge.Span.Overlaps(chunk.span)
 	})
 	if len(purges) == 0 {
 		return nil, nil, nil
@@ -113,8 +111,7 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 			continue
 		}
 		if slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
-			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && row.Timestamp <= purge.Commit &&
-				purge.Span.ContainsKey(row.Key)
+			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && purge.Span.ContainsKey(row.Key)
 		}) {
 			rows, rowIndexes = append(rows, row), append(rowIndexes, index)
 		}

@@ -170,8 +170,7 @@ func newTestImporter(t *testing.T, cluster *local.Cluster, exportTimestamp clien
 	})
 	load := &importer{
 		app: command, ctx: t.Context(), flags: &importFlags{overwritesRows: true}, chunkKeys: map[string]bool{},
-		purges:           purgeFilter{app: command, span: &keyspan.Span{}, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}},
-		replacedVersions: map[versionKey]bool{}, restoredVersions: map[versionKey]bool{}, countedVersions: map[versionKey]bool{},
+		purges: purgeFilter{app: command, span: &keyspan.Span{}, exportTimestamp: exportTimestamp, knownPurgeIDs: map[string]bool{}},
 	}
 	var dialError, journalError error
 	load.cluster, dialError = command.dialClient(t.Context())
@@ -265,35 +264,26 @@ func TestUndoOutlastsTheContextOfItsImport(t *testing.T) {
 	require.Equal(t, []string{"a/1=live"}, runner.readRows("scan", "--prefix", "a/"))
 }
 
-func TestImportLeavesNoRowOfAnOverlappingPurge(t *testing.T) {
+// The cluster receives the same requests in both cases, and the rule keeps a row that is written after the cutoff.
+func TestPurgeWithAnEarlyCutoffTakesItsPositionAmongAnImportsRows(t *testing.T) {
 	t.Parallel()
-	for name, hasEarlyCutoff := range map[string]bool{"import-early-cutoff-survives": true, "import-two-runs-restore-purged": false} {
-		t.Run(name, func(t *testing.T) {
-			cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
-			runner := newCommandRunner(t, cluster)
-			written, err := strconv.ParseUint(runJSON[writeOutput](runner, "put", "a/1", "exported").CommitTimestamp, 10, 64)
-			require.NoError(t, err)
-			cutoff, exportTimestamp, importCount := runner.fixCutoff("a/"), written, 2
-			if hasEarlyCutoff {
-				exportTimestamp, err = strconv.ParseUint(runJSON[writeOutput](runner, "put", "b", "later").CommitTimestamp, 10, 64)
-				require.NoError(t, err)
-				importCount = 1
-			}
-			var loads []*importer
-			for range importCount {
-				load := newTestImporter(t, cluster, client.Timestamp(exportTimestamp))
-				load.addRow(client.Row{Key: []byte("a/1"), Value: []byte("exported"), Timestamp: client.Timestamp(written)})
-				load.sendChunk()
-				load.finishChunk()
-				loads = append(loads, load)
-			}
-			runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
-			for _, load := range loads {
-				require.True(t, load.checkImportedRows(t.Context()))
-				require.NoError(t, load.failure)
-			}
-			assert.Empty(knownbug.ExpectFailure(t, name), runner.readRows("scan", "--prefix", "a/"))
-		})
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	runner := newCommandRunner(t, cluster)
+	for prefix, isOneImport := range map[string]bool{"one/": true, "two/": false} {
+		before, after := runner.putRow(prefix+"before", "exported"), runner.putRow(prefix+"after", "exported")
+		cutoff, exportTimestamp := runner.fixCutoff(prefix), runner.putRow("b", "later").Timestamp
+		load := newTestImporter(t, cluster, exportTimestamp)
+		load.importRows(t, before)
+		if !isOneImport {
+			require.True(t, load.checkImportedRows(t.Context()))
+			load = newTestImporter(t, cluster, exportTimestamp)
+		}
+		runner.requireExit(exitSuccess, "delete-range", "--prefix", prefix, "--cutoff", cutoff, "--yes")
+		load.importRows(t, after)
+		require.True(t, load.checkImportedRows(t.Context()))
+		require.NoError(t, load.failure)
+		require.True(t, load.purges.hasEarlyCutoff)
+		require.Equal(t, []string{prefix + "before=exported"}, runner.readRows("scan", "--prefix", prefix))
 	}
 }
 

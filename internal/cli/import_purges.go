@@ -46,6 +46,8 @@ type purgeFilter struct {
 	foreignTimestamp hlc.Timestamp
 	// startTimestamp is the cluster's time when the import began.
 	startTimestamp hlc.Timestamp
+	// checkedThrough is a time of the cluster from before the listing that a row is checked against. The shards check the later purges.
+	checkedThrough hlc.Timestamp
 	receipts       listedReceipts
 	// concurrentPurges cover the whole file, and may have committed after some of their rows were imported.
 	// knownPurgeIDs holds the IDs of all such purges, including those that the importer has removed from the list.

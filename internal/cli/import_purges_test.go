@@ -67,7 +67,7 @@ func TestImportStopsIfReceiptsExpireWhileItRuns(t *testing.T) {
 
 func TestImportWaitsThroughAnOutageToCheckItsRows(t *testing.T) {
 	service, command := &fakeReceiptService{failureCount: 1}, &app{timeout: time.Minute, stderr: io.Discard}
-	load := &importer{app: command, purges: purgeFilter{app: command, purges: service, span: &keyspan.Span{}}}
+	load := &importer{app: command, journal: &importJournal{}, purges: purgeFilter{app: command, purges: service, span: &keyspan.Span{}}}
 	require.True(t, load.checkImportedRows(t.Context()))
 	require.NoError(t, load.failure)
 

@@ -5,23 +5,42 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wilvane/tidemark/client"
 )
 
-// versionKey identifies a version.
-type versionKey struct {
-	key       string
-	timestamp client.Timestamp
+// A key's versions record what is undone, so that overlapping imports agree, in whatever order they undo and end.
+// An undo is a write whose source timestamp names the undone version. It has the value of the key's current
+// version: the last one that is neither an undo nor undone.
+//
+//	versions   live   a   b   undo(a)   undo(b)
+//	value      live   a   b   b         live
+//
+// An import undoes only its own versions, so those of a finished import stay.
+
+// undoableSource is the source timestamp of a row that --overwrite has written, and may undo. No version has this timestamp.
+const undoableSource client.Timestamp = 1
+
+// versionCursor reads the versions of a key from the latest one down.
+type versionCursor struct {
+	// latestTimestamp is that of the version at which the cursor began.
+	latestTimestamp client.Timestamp
+	version         client.GetResult
+	// undoneTimestamps are those of the versions that are known to be undone.
+	undoneTimestamps []client.Timestamp
+	// recordError is why the key's versions lack the undo of one of those.
+	recordError error
 }
 
-// undoResult is what undoWrite has left in place of an imported version.
+// undoResult is what undoWrite has done about an imported version.
 type undoResult struct {
-	// restored is the put that has restored the overwritten value. Its timestamp is zero if there is none.
-	restored journalRow
-	// skippedVersions are the import's own versions below the undone one, which are undone with it.
-	skippedVersions []versionKey
+	isUndone bool
+	// put is the undo, if that is a put. Otherwise its timestamp is zero.
+	put journalRow
+	// cursor, if not nil, has a recordError, or saves the key's next undo its reads. Its version has no value.
+	cursor *versionCursor
 	// restoreError is why an overwritten row that may be live could not be restored.
 	restoreError error
 }
@@ -33,15 +52,20 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 	if len(purges) == 0 {
 		return nil
 	}
+	cursors := map[string]*versionCursor{}
+	defer load.reportUnrecordedUndos(cursors)
 	for chunkIndex, chunk := range load.journal.chunks {
 		rows, rowIndexes, err := load.journal.findOverlappedRows(chunk, purges)
-		if err == nil {
-			err = load.undoWrites(ctx, rows)
+		if err != nil {
+			return err
+		}
+		doneIndexes, err := load.undoWrites(ctx, rows, chunk.holdsUndos, cursors)
+		for _, index := range doneIndexes {
+			load.journal.chunks[chunkIndex].markUndone(rowIndexes[index])
 		}
 		if err != nil {
 			return err
 		}
-		load.journal.chunks[chunkIndex].markUndone(rowIndexes)
 	}
 	load.purges.concurrentPurges = nil
 	if load.undoneKey != nil {
@@ -50,32 +74,50 @@ func (load *importer) undoOverlappedRows(ctx context.Context) error {
 	return nil
 }
 
-// undoWrites journals the puts that restore a row, because they can overlap another purge in turn.
-func (load *importer) undoWrites(ctx context.Context, rows []journalRow) (failure error) {
+func (load *importer) reportUnrecordedUndos(cursors map[string]*versionCursor) {
+	for key, cursor := range cursors {
+		if cursor.recordError != nil && load.restoreError == nil {
+			load.restoreError = fmt.Errorf("a purge ran during the import, and another import that has overwritten its rows may restore them, "+
+				"for example %.80s: %w", load.app.formatData([]byte(key)), cursor.recordError)
+		}
+	}
+}
+
+// undoWrites undoes rows, whose keys are distinct, and returns the indexes of those that need nothing more.
+// It journals its own puts, because they can overlap another purge in turn. areUndos is set if rows are such puts.
+func (load *importer) undoWrites(ctx context.Context, rows []journalRow, areUndos bool, cursors map[string]*versionCursor) (doneIndexes []int, failure error) {
 	ctx, cancel := load.newJournaledContext(ctx)
 	defer cancel()
 	results := make([]undoResult, len(rows))
 	waitForResults := startCalls(rows, func(index int, done func(error)) {
-		go func() { done(load.undoWrite(ctx, rows[index], &results[index])) }()
+		go func() {
+			var err error
+			// The versions below a purged undo are purged too, and without --overwrite the key was absent.
+			results[index], err = load.undoWrite(ctx, rows[index], load.flags.overwritesRows && !areUndos, cursors[string(rows[index].Key)])
+			done(err)
+		}()
 	})
-	var restored []journalRow
+	var puts []journalRow
 	for index, err := range waitForResults() {
 		row, result := rows[index], results[index]
-		version := versionKey{string(row.Key), row.Timestamp}
-		if errors.Is(err, client.ErrPreconditionFailed) {
-			load.replacedVersions[version] = true
-			continue
-		} else if err != nil {
+		if err != nil {
 			load.hasUnknownWrites = load.hasUnknownWrites || errors.Is(err, client.ErrOutcomeUnknown)
 			failure = cmp.Or(failure, fmt.Errorf("remove the purged row %.80s: %w", load.app.formatData(row.Key), err))
 			continue
 		}
-		if result.restored.Timestamp != 0 {
-			restored = append(restored, result.restored)
-			load.replacedVersions[version], load.restoredVersions[versionKey{version.key, result.restored.Timestamp}] = true, true
+		doneIndexes = append(doneIndexes, index)
+		if delete(cursors, string(row.Key)); result.cursor != nil {
+			cursors[string(row.Key)] = result.cursor
 		}
-		for _, undone := range append(result.skippedVersions, version) {
-			load.countUndoneVersion(undone)
+		if !result.isUndone {
+			continue
+		}
+		if result.put.Timestamp != 0 {
+			puts = append(puts, result.put)
+		}
+		if load.failure == nil && !areUndos { // The counts omit a failed chunk.
+			load.counts.ImportedCount--
+			load.counts.PurgedCount++
 		}
 		if result.restoreError != nil && load.restoreError == nil {
 			load.restoreError = fmt.Errorf("a purge ran during the import, whose rows are removed again, but values that --overwrite had replaced "+
@@ -85,66 +127,131 @@ func (load *importer) undoWrites(ctx context.Context, rows []journalRow) (failur
 			load.undoneKey = row.Key
 		}
 	}
-	return cmp.Or(failure, load.journal.appendRows(restored))
+	return doneIndexes, cmp.Or(failure, load.journal.appendRows(puts, true))
 }
 
-// countUndoneVersion counts an imported row as purged, once. The counts omit a failed chunk, and a restored row.
-func (load *importer) countUndoneVersion(version versionKey) {
-	if load.failure == nil && !load.restoredVersions[version] && !load.countedVersions[version] {
-		load.counts.ImportedCount--
-		load.counts.PurgedCount++
-	}
-	if load.replacedVersions[version] {
-		load.countedVersions[version] = true
-	}
-}
-
-// undoWrite replaces the version row by the live one that it overwrote, and otherwise deletes it.
-// It fails with ErrPreconditionFailed if row is not the key's latest version.
-func (load *importer) undoWrite(ctx context.Context, row journalRow, result *undoResult) error {
-	if load.flags.overwritesRows {
-		switch err := load.restoreRow(ctx, row, result); {
-		case result.restored.Timestamp != 0:
-			return nil
-		case errors.Is(err, client.ErrSealed), errors.Is(err, client.ErrBelowGCThreshold), errors.Is(err, client.ErrPermissionDenied):
-			result.restoreError = err
-		case err != nil && !errors.Is(err, client.ErrPreconditionFailed):
-			return err
-		}
-	}
-	var batch client.Batch
-	batch.Delete(row.Key)
-	batch.RequireTimestamp(row.Key, row.Timestamp)
-	batch.SetSourceTimestamp(row.Timestamp) // A later run must not take this for an application's delete.
-	_, err := load.cluster.Write(ctx, &batch)
-	return err
-}
-
-// restoreRow writes the version that row overwrote again, unless there was none or a purge covers it.
-// Another import's version counts as live, because that import may have finished.
-func (load *importer) restoreRow(ctx context.Context, row journalRow, result *undoResult) error {
-	previous := client.Row{Timestamp: row.Timestamp}
+// undoWrite undoes the version row, unless an application's write or a purge has replaced it for good. mayHideRow says whether
+// it may have overwritten a live row. previous, if not nil, is the cursor of the key's previous undo.
+func (load *importer) undoWrite(ctx context.Context, row journalRow, mayHideRow bool, previous *versionCursor) (undoResult, error) {
 	for {
-		read, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: previous.Timestamp - 1})
-		if err != nil || !read.Found {
-			return err
+		cursor := versionCursor{latestTimestamp: row.Timestamp}
+		latest, err := load.cluster.Get(ctx, row.Key, client.ReadOptions{})
+		isCurrent, isUnreadable := true, errors.Is(err, client.ErrPermissionDenied)
+		if err == nil {
+			cursor = newVersionCursor(latest, row.Timestamp, previous)
+			isCurrent, err = load.seekCurrentVersion(ctx, &cursor, row, mayHideRow)
 		}
-		previous = read.Row
-		version := versionKey{string(row.Key), previous.Timestamp}
-		if !load.replacedVersions[version] {
+		if err != nil && !isUndoRefused(err) {
+			return undoResult{}, err
+		}
+		var result undoResult
+		switch {
+		case isCurrent && mayHideRow:
+			result, err = load.restoreVersion(ctx, row, &cursor, err)
+		case isCurrent:
+			result, err = undoResult{isUndone: true}, load.deleteVersion(ctx, row, &cursor)
+		case err != nil:
+			return undoResult{cursor: &versionCursor{recordError: err}}, nil
+		default:
+			result, err = load.recordUndo(ctx, row, &cursor)
+		}
+		if !errors.Is(err, client.ErrPreconditionFailed) {
+			return result, err
+		} else if isUnreadable {
+			return undoResult{cursor: &versionCursor{recordError: client.ErrPermissionDenied}}, nil
+		}
+	}
+}
+
+// isUndoRefused reports whether err is the refusal of a read or put that no retry changes.
+func isUndoRefused(err error) bool {
+	return errors.Is(err, client.ErrSealed) || errors.Is(err, client.ErrBelowGCThreshold) || errors.Is(err, client.ErrPermissionDenied)
+}
+
+// newVersionCursor returns a cursor for the undo of the version with timestamp. It continues previous if the key is unchanged.
+func newVersionCursor(latest client.GetResult, timestamp client.Timestamp, previous *versionCursor) versionCursor {
+	cursor := versionCursor{latestTimestamp: latest.Row.Timestamp, version: latest}
+	if previous != nil && latest.Found && previous.latestTimestamp == latest.Row.Timestamp && timestamp <= previous.version.Row.Timestamp {
+		cursor = *previous
+		cursor.version.Row.Value = latest.Row.Value
+	} else if previous != nil && previous.recordError != nil {
+		cursor.undoneTimestamps, cursor.recordError = previous.undoneTimestamps, previous.recordError
+	}
+	cursor.undoneTimestamps = append(cursor.undoneTimestamps, timestamp)
+	return cursor
+}
+
+// seekCurrentVersion moves cursor to the version that is current once row is undone, and reports whether it has passed row.
+func (load *importer) seekCurrentVersion(ctx context.Context, cursor *versionCursor, row journalRow, mayHideRow bool) (hasPassedRow bool, err error) {
+	for cursor.version.Found && err == nil {
+		timestamp, source := cursor.version.Row.Timestamp, cursor.version.SourceTimestamp
+		if hasPassedRow = hasPassedRow || timestamp == row.Timestamp; hasPassedRow && !mayHideRow {
 			break
 		}
-		result.skippedVersions = append(result.skippedVersions, version)
+		// An undo stands for the current version of its time, unless an earlier version has been undone since.
+		if source > undoableSource && slices.Min(cursor.undoneTimestamps) <= timestamp {
+			cursor.undoneTimestamps = append(cursor.undoneTimestamps, source)
+		} else if !slices.Contains(cursor.undoneTimestamps, timestamp) {
+			break
+		}
+		cursor.version, err = load.cluster.Get(ctx, row.Key, client.ReadOptions{Timestamp: timestamp - 1})
 	}
-	if load.purges.receipts.index.IsCoveredAfter(row.Key, previous.Timestamp, previous.Timestamp) {
-		return nil
+	return hasPassedRow, err
+}
+
+// restoreVersion replaces row by the version at cursor, and deletes it if there is none, or if readError or a refusal prevents that.
+func (load *importer) restoreVersion(ctx context.Context, row journalRow, cursor *versionCursor, readError error) (undoResult, error) {
+	put, err := load.copyVersion(ctx, row, cursor)
+	if err != nil && !isUndoRefused(err) {
+		return undoResult{}, err
+	} else if put.Timestamp != 0 && cursor.recordError != nil {
+		return undoResult{isUndone: true, put: put, cursor: &versionCursor{recordError: cursor.recordError}}, nil
+	} else if put.Timestamp != 0 {
+		return undoResult{isUndone: true, put: put}, nil
+	}
+	return undoResult{isUndone: true, restoreError: cmp.Or(readError, err)}, load.deleteVersion(ctx, row, cursor)
+}
+
+// recordUndo undoes row below the version at cursor, if an import may yet undo that. The key keeps its value.
+func (load *importer) recordUndo(ctx context.Context, row journalRow, cursor *versionCursor) (undoResult, error) {
+	if cursor.version.SourceTimestamp != undoableSource {
+		return undoResult{}, nil
+	}
+	put, err := load.copyVersion(ctx, row, cursor)
+	if isUndoRefused(err) || errors.Is(err, client.ErrDiskFull) { // The other rows may need only deletes.
+		cursor.recordError, err = err, nil
+	}
+	cursor.latestTimestamp, cursor.version.Row.Value = max(cursor.latestTimestamp, put.Timestamp), nil
+	return undoResult{isUndone: true, put: put, cursor: cursor}, err
+}
+
+// copyVersion writes the version at cursor again, as the undo of row. It returns a zero put if there is none, or a purge covers it.
+func (load *importer) copyVersion(ctx context.Context, row journalRow, cursor *versionCursor) (put journalRow, _ error) {
+	version := cursor.version.Row
+	if !cursor.version.Found || load.purges.receipts.index.IsCoveredAfter(row.Key, version.Timestamp, version.Timestamp) {
+		return journalRow{}, nil
 	}
 	var batch client.Batch
-	batch.Put(row.Key, previous.Value)
-	batch.RequireTimestamp(row.Key, row.Timestamp)
-	batch.RequireNotPurged(row.Key, previous.Timestamp, previous.Timestamp)
+	batch.Put(row.Key, version.Value)
+	batch.RequireTimestamp(row.Key, cursor.latestTimestamp)
+	batch.RequireNotPurged(row.Key, version.Timestamp, version.Timestamp)
+	batch.SetSourceTimestamp(row.Timestamp)
 	written, err := load.cluster.Write(ctx, &batch)
-	result.restored = journalRow{row.Key, written.CommitTimestamp, previous.Timestamp}
+	if failure, isFound := errors.AsType[*client.Error](err); isFound && errors.Is(err, client.ErrPreconditionFailed) && failure.Timestamp == cursor.latestTimestamp {
+		return journalRow{}, nil
+	} else if err != nil {
+		return journalRow{}, err
+	}
+	return journalRow{row.Key, written.CommitTimestamp, version.Timestamp}, nil
+}
+
+// deleteVersion deletes the key, as the undo of row.
+func (load *importer) deleteVersion(ctx context.Context, row journalRow, cursor *versionCursor) error {
+	var batch client.Batch
+	batch.Delete(row.Key)
+	batch.RequireTimestamp(row.Key, cursor.latestTimestamp)
+	batch.SetSourceTimestamp(row.Timestamp) // A later run must not take this for an application's delete.
+	_, err := load.cluster.Write(ctx, &batch)
 	return err
 }
 
@@ -155,8 +262,8 @@ func (load *importer) checkImportedRows(ctx context.Context) (isFinished bool) {
 		detached := context.WithoutCancel(ctx)
 		err := load.purges.listReceipts(detached)
 		if err == nil {
-			restoredCount := len(load.restoredVersions)
-			if err = load.undoOverlappedRows(detached); len(load.restoredVersions) > restoredCount {
+			chunkCount := len(load.journal.chunks)
+			if err = load.undoOverlappedRows(detached); len(load.journal.chunks) > chunkCount {
 				continue
 			}
 			if len(load.purges.concurrentPurges) == 0 {

@@ -92,7 +92,8 @@ func (batch *responseBatch) addResponse(tag uint64, response *pb.Response, isExc
 			referenced.owner = response
 		}
 	} else if len(row.GetValue()) >= minReferencedBytes {
-		getPrefix, rowPrefix := pb.GetResponse{ReadTimestamp: response.Get.ReadTimestamp}, pb.Row{Key: row.Key, Timestamp: row.Timestamp}
+		getPrefix := pb.GetResponse{ReadTimestamp: response.Get.ReadTimestamp, SourceTimestamp: response.Get.SourceTimestamp}
+		rowPrefix := pb.Row{Key: row.Key, Timestamp: row.Timestamp}
 		rowBytes := rowPrefix.SizeVT() + getFieldBytes(len(row.Value))
 		getBytes := getPrefix.SizeVT() + getFieldBytes(rowBytes)
 		fields = beginField(beginResponse(getFieldBytes(getBytes)), tagGet, getBytes, getPrefix.SizeVT())

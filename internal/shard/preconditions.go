@@ -31,7 +31,8 @@ func evaluatePrecondition(view *lsm.View, precondition *pb.Precondition, timesta
 			return failed, err
 		}
 	}
-	if match.RequiresHistory && !isFound && hlc.Timestamp(match.CommittedAfter) < gcThreshold {
+	if match.RequiresHistory && !isFound && hlc.Timestamp(match.CommittedAfter) < gcThreshold ||
+		match.CheckedThrough != 0 && hlc.Timestamp(match.CheckedThrough) < gcThreshold {
 		return storedResult{code: pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, timestamp: gcThreshold}, nil
 	}
 	return storedResult{}, nil

@@ -69,16 +69,17 @@ func (machine *Machine) TryGet(key []byte, readTimestamp hlc.Timestamp, mode lsm
 	if err != nil {
 		return nil, err
 	}
-	value, timestamp, isFound, err := restricted.Get(key, readTimestamp)
+	entry, isFound, err := restricted.GetEntry(key, readTimestamp)
 	if errors.Is(err, lsm.ErrWouldBlock) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("get at timestamp %d: %w", readTimestamp, err)
 	}
 	response := getResponses.Get().(*pb.Response)
-	if response.Get.ReadTimestamp = uint64(readTimestamp); isFound {
+	response.Get.ReadTimestamp, response.Get.SourceTimestamp = uint64(readTimestamp), uint64(entry.GetSourceTimestamp())
+	if isFound {
 		row := unusedRows.Get().(*pb.Row)
-		row.Key, row.Value, row.Timestamp, response.Get.Row = key, value, uint64(timestamp), row
+		row.Key, row.Value, row.Timestamp, response.Get.Row = key, entry.Value, uint64(entry.Timestamp), row
 	}
 	return response, nil
 }

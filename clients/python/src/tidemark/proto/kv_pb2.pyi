@@ -115,16 +115,18 @@ class Precondition(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ..., if_absent: bool = ..., if_not_purged: _Optional[_Union[PurgeMatch, _Mapping]] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class PurgeMatch(_message.Message):
-    __slots__ = ("version_timestamp", "committed_after", "includes_point_deletes", "requires_history")
+    __slots__ = ("version_timestamp", "committed_after", "includes_point_deletes", "requires_history", "checked_through")
     VERSION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_AFTER_FIELD_NUMBER: _ClassVar[int]
     INCLUDES_POINT_DELETES_FIELD_NUMBER: _ClassVar[int]
     REQUIRES_HISTORY_FIELD_NUMBER: _ClassVar[int]
+    CHECKED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     version_timestamp: int
     committed_after: int
     includes_point_deletes: bool
     requires_history: bool
-    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ...) -> None: ...
+    checked_through: int
+    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ..., checked_through: _Optional[int] = ...) -> None: ...
 
 class WriteRequest(_message.Message):
     __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "after_timestamp", "seal_change")
@@ -215,12 +217,14 @@ class GetRequest(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., read_timestamp: _Optional[int] = ..., replica_node_id: _Optional[int] = ...) -> None: ...
 
 class GetResponse(_message.Message):
-    __slots__ = ("row", "read_timestamp")
+    __slots__ = ("row", "read_timestamp", "source_timestamp")
     ROW_FIELD_NUMBER: _ClassVar[int]
     READ_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     row: Row
     read_timestamp: int
-    def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ...) -> None: ...
+    source_timestamp: int
+    def __init__(self, row: _Optional[_Union[Row, _Mapping]] = ..., read_timestamp: _Optional[int] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class MultiGetRequest(_message.Message):
     __slots__ = ("keys", "read_timestamp")
