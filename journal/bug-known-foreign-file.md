@@ -14,7 +14,7 @@ A manifest or segment of an earlier release names no owner, but each replica ID 
 
 **The rest cannot be fixed.** It is a file of the same node ID in another cluster that was swapped in before the upgrade, or a table of 0.1.0 swapped for another with its number.
 No byte of such a file is derived from the cluster's ID, and no byte of such a table from its node or its manifest. So for each swapped file there is a history in which this node wrote the
-same bytes, and in which it must open them. A check of plausibility would catch some swaps, but only the peers can tell the two histories apart: `tidemark verify`, a step of the upgrade,
+same bytes, and in which it must open them. The lineage in a segment's header does not help: it is random, and names no parent after a reboot. A check of plausibility would catch some swaps, but only the peers can tell the two histories apart: `tidemark verify`, a step of the upgrade,
 shows whether the replicas' rows differ. A compaction gives the table an ID.
 
 **Tests.** `TestNodeRefusesOneFileOfAnotherNode`, `TestSegmentWithoutAnOwnerIsAcceptedOnlyAtTheUpgrade`, `TestCacheOfAnotherClusterRemovesNoReplica`, `TestUpgradeRefusesASegmentOfAnotherNode`

@@ -20,7 +20,7 @@ two histories, so the existing rules rebuild the replicas, remove the children a
 learn of the replacement from the directory and do the same, because only descriptors that overlap are compared.
 
 Two histories with disjoint quorums cannot both do so, since neither has the proof. If the other history has the higher epoch and no leader, the replica
-is rebuilt at once as before, because the election may need it. Its node and its peers then keep the replacement in memory, and request it from each later leader.
+is rebuilt at once as before, because the election may need it. Its node then [saves the replacement](bug-replacement-lost-at-restart.md), and it and its peers request it from each later leader.
 After a recovery of the directory, shard IDs continue at the epoch times 1,000,000, and node IDs skip a number that depends on the epoch.
 
 The first version [did not survive one kill in that election](bug-epoch-election-kill.md).
@@ -28,14 +28,17 @@ The first version [did not survive one kill in that election](bug-epoch-election
 Rejected: a proof by the surviving leader, from the directory's descriptor of the other history. Its knowledge of its followers can be older than that
 history's recovery.
 
-**What is left.**
+**The rest cannot be fixed.**
 
 - If a move has given each history a quorum of its own, both serve, and `status` warns. No fix exists: exchange the order of the two recoveries, and restore the
   shared node to its disk of the first. Every node then has the same bytes, except for readings of clocks.
 - If no replica of the first history's parent returns while the other history has a leader, nothing records the replacement. Its children stay, and `status` warns
   of each one on a running node. Erasure waits for that node. Both failed if the node had [joined between the recoveries](bug-node-between-recoveries.md).
-- The replacement is also lost if every node that knows it restarts after the last such replica is rebuilt, and before a leader has logged it.
-- Both histories of the directory can still assign one node ID to two new nodes, with a probability of about one in a million for each pair of them.
+  The child cannot prove the replacement itself. The most that it can learn is that a quorum of its voters holds the other history's parent. It sees the same if its
+  own history is the later one and still serves beyond a partition: two of its voters were absent since the earlier recovery, and a third has one old disk. The child then
+  has the only copies of acknowledged writes, and serves again once those voters are rebuilt. Only a replica of its parent, or the operator, can tell the two cases apart.
+- Both histories of the directory can still assign one node ID to two new nodes, with a probability of about one in a million for each pair of them. They exchange no message, so they can
+  only draw from the same finite range.
 
 [The runbook](../docs/runbook.md#after-a-recovery) has the remedy.
 

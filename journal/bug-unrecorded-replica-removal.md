@@ -32,4 +32,9 @@ votes. Ending a move only after the directory has recorded it would leave shards
 `TestReplicaWithUnrecordedRemovalStaysUnverifiedUntilItIsErased` scripts the seed's state and holds it for 5 s; it needs no fix.
 Nor do `TestFormerVotersFormNoSecondGroup`, with two damaged disks, and `TestReplicaWithRecordedRemovalIsNeverRecreated`.
 
+A later reading suspected that the node, cut off from the directory after it has confirmed its catalog, and two old disks could complete the former group. They can, but
+those are three damaged disks: the replica has not caught up, so its disk still counts. A majority of the former voters has logged the move, and the election needs all five,
+so each of that majority must have forgotten it. The same three disks lose a write without any move. In `TestFifthFormerVoterCompletesNoSecondGroup` all five former voters
+reach only each other, with two damaged disks. They elect no leader, and the replica is erased without the directory. With an old disk on the fifth too, 10 of 10 seeds failed.
+
 **Cost:** One lookup in the catalog for each new replica (not measured).

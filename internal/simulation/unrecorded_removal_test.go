@@ -101,34 +101,62 @@ func TestRemovalRecordedDuringAnInstallationErasesTheReplica(t *testing.T) {
 	})
 }
 
-// Two voters miss the move, the removed voter loses its manifest, and a fourth voter restarts on an old disk: two damaged disks.
+// isolateFormerVoters lets two voters miss a move, the removed voter lose its manifest, and a fourth voter restart on an old disk:
+// two damaged disks. It returns those four in that order, which reach only each other and the directory, and the fifth former voter.
+func (scenario *scenario) isolateFormerVoters() (former []*machine, fifth *machine, removedID identity.ReplicaID) {
+	machines := scenario.machines
+	directoryVoters, spare := machines[founderCount:2*founderCount], machines[2*founderCount]
+	scenario.moveAllReplicas(identity.DirectoryShardID)
+	scenario.putKey(1, 3)
+	voters := scenario.listVoters()
+	stale, target, restored := voters[:2], voters[2], voters[3] // stale includes the leader.
+	members := []*machine{restored, voters[4], spare}
+	removedID = target.node.Store.GetRoute(firstShard).Shard.FindReplica(target.id).GetReplicaID()
+	oldDisk := restored.copyDisk()
+	scenario.setLinksBlocked(stale, machines, true)
+	scenario.runFor(5 * time.Second)
+	scenario.startMoveToSpare(target)
+	scenario.setLinksBlocked(append(members, target), directoryVoters, true)
+	scenario.stepUntil(func() bool { return target.node.Store.GetRoute(firstShard) == nil }, "the move removes the replica")
+	scenario.runFor(time.Second)
+
+	target.loseManifest()
+	restored.powerOff(time.Millisecond)
+	restored.disk, restored.isRolledBack = oldDisk, true
+	former = slices.Concat(stale, []*machine{target, restored})
+	scenario.setLinksBlocked(former, machines, true)
+	scenario.setLinksBlocked(former, slices.Concat(former, directoryVoters), false)
+	scenario.stepUntil(func() bool {
+		return target.node != nil && restored.node != nil && target.node.Store.GetRoute(firstShard) != nil
+	}, "the replica is recreated")
+	return former, voters[4], removedID
+}
+
+// With all five former voters present, the fifth's disk knows the move. The removed voter learns nothing from the directory.
+func TestFifthFormerVoterCompletesNoSecondGroup(t *testing.T) {
+	runScenario(t, addDirectoryAndSpareMachines, func(scenario *scenario) {
+		former, fifth, removedID := scenario.isolateFormerVoters()
+		target, voters := former[2], append(slices.Clone(former), fifth)
+		scenario.setLinksBlocked(voters, scenario.machines, true)
+		scenario.setLinksBlocked(voters, voters, false)
+		for _, voter := range voters {
+			voter.powerOff(time.Millisecond)
+		}
+		for range 1500 {
+			scenario.runFor(20 * time.Millisecond)
+			require.NoError(scenario.t, scenario.failure)
+			for _, info := range scenario.findShard(firstShard).infos {
+				require.False(scenario.t, info.IsLeader && info.Descriptor.FindReplica(target.id).GetReplicaID() == removedID, "the former voters have a leader")
+			}
+		}
+		require.Nil(scenario.t, target.node.Store.GetRoute(firstShard), "node %d keeps its removed replica", target.id)
+	})
+}
+
 func TestFormerVotersFormNoSecondGroup(t *testing.T) {
 	runScenario(t, addDirectoryAndSpareMachines, func(scenario *scenario) {
-		machines := scenario.machines
-		directoryVoters, spare := machines[founderCount:2*founderCount], machines[2*founderCount]
-		scenario.moveAllReplicas(identity.DirectoryShardID)
-		scenario.putKey(1, 3)
-		voters := scenario.listVoters()
-		stale, target, restored := voters[:2], voters[2], voters[3] // stale includes the leader.
-		members := []*machine{restored, voters[4], spare}
-		removedID := target.node.Store.GetRoute(firstShard).Shard.FindReplica(target.id).GetReplicaID()
-		oldDisk := restored.copyDisk()
-		scenario.setLinksBlocked(stale, machines, true)
-		scenario.runFor(5 * time.Second)
-		scenario.startMoveToSpare(target)
-		scenario.setLinksBlocked(append(members, target), directoryVoters, true)
-		scenario.stepUntil(func() bool { return target.node.Store.GetRoute(firstShard) == nil }, "the move removes the replica")
-		scenario.runFor(time.Second)
-
-		target.loseManifest()
-		restored.powerOff(time.Millisecond)
-		restored.disk, restored.isRolledBack = oldDisk, true
-		former := slices.Concat(stale, []*machine{target, restored})
-		scenario.setLinksBlocked(former, machines, true)
-		scenario.setLinksBlocked(former, slices.Concat(former, directoryVoters), false)
-		scenario.stepUntil(func() bool {
-			return target.node != nil && restored.node != nil && target.node.Store.GetRoute(firstShard) != nil
-		}, "the replica is recreated")
+		former, _, removedID := scenario.isolateFormerVoters()
+		stale, target := former[:2], former[2]
 		for step := range 1500 {
 			if step == 750 { // No voter is Current afterwards, so only a recovery election remains.
 				stale[0].powerOff(time.Millisecond)

@@ -43,6 +43,8 @@ type lossRecord struct {
 	offeredShards map[identity.ShardID]bool
 	// suspectTables are the numbers of the tables that a start must verify, because their replica has found corruption.
 	suspectTables []uint64
+	// replacements are those of the replicas that a conflicting recovery has discarded. No leader may have logged them yet.
+	replacements []*pb.ShardRecovery
 	// waiters run when the current contents are durable.
 	waiters []func()
 }
@@ -61,6 +63,7 @@ func (record *lossRecord) loadFile(fileSystem env.FS, dataDirectory string) erro
 		return nil
 	}
 	record.orphanShardIDs, record.suspectTables = contents.OrphanShardIds, contents.SuspectTableNumbers
+	record.replacements = contents.Replacements
 	for index, id := range contents.CompleteShardIds {
 		span := emptySpan
 		if index < len(contents.CompleteSpans) {
@@ -125,6 +128,7 @@ func (store *Store) recordCompleteShard(descriptor *pb.ShardDescriptor) {
 func (record *lossRecord) takeContents() *storepb.DataLoss {
 	record.isChanged = false
 	contents := &storepb.DataLoss{OrphanShardIds: slices.Clone(record.orphanShardIDs), SuspectTableNumbers: slices.Clone(record.suspectTables)}
+	contents.Replacements = slices.Clone(record.replacements)
 	for _, id := range slices.Sorted(maps.Keys(record.completeShards)) {
 		contents.CompleteShardIds = append(contents.CompleteShardIds, uint64(id))
 		contents.CompleteSpans = append(contents.CompleteSpans, &storepb.KeySpan{Start: record.completeShards[id].Start, End: record.completeShards[id].End})
@@ -141,12 +145,12 @@ func (store *Store) recordNodeLoss(cause error) error {
 	return store.loss.file.WriteMessage(store.loss.takeContents())
 }
 
-// recordOrphanLogs calls recordNodeLoss for the logs whose shard the manifest lacks, unless an earlier start has done so.
+// recordOrphanLogs calls recordNodeLoss for the logs whose replica the manifest lacks, unless an earlier start has done so.
 func (store *Store) recordOrphanLogs(groups []*raftlog.Group) error {
 	record, isNewLoss := &store.loss, false
 	var orphanShardIDs []uint64
 	for _, group := range groups {
-		if id := group.GetKey().ShardID; store.shardsByID[id] == nil {
+		if id := group.GetKey().ShardID; store.shardsByID[id] == nil || store.shardsByID[id].replicaID < group.GetKey().ReplicaID {
 			isNewLoss = isNewLoss || !slices.Contains(record.orphanShardIDs, uint64(id))
 			orphanShardIDs = append(orphanShardIDs, uint64(id))
 		}
@@ -154,7 +158,7 @@ func (store *Store) recordOrphanLogs(groups []*raftlog.Group) error {
 	if record.orphanShardIDs = orphanShardIDs; !isNewLoss {
 		return nil
 	}
-	return store.recordNodeLoss(errors.New("the log has records of a shard that the manifest lacks"))
+	return store.recordNodeLoss(errors.New("the log has records of a replica that the manifest lacks"))
 }
 
 // markShardLoss marks one shard in memory, and every span without a local replica: the disk may be

@@ -50,7 +50,8 @@ func (store listener) OnSuffixGivenUp(joined *replica.Replica, recoveryTimestamp
 func (store listener) OnGivenUp(discarded *replica.Replica, peer identity.ReplicaID, recoveryTimestamp hlc.Timestamp) {
 	local := store.shardsByID[discarded.GetShardID()]
 	store.reportGivenUp(local, recoveryTimestamp)
-	store.ObserveReplacements(discarded.GetReplacements())
+	// stopUntilSnapshot saves the record before it removes the replica's log, which ends the proof.
+	store.loss.replacements = pb.AppendReplacements(store.loss.replacements, discarded.GetReplacements())
 	for _, child := range store.dataShards {
 		if child != local && local.id != identity.DirectoryShardID && slices.ContainsFunc(discarded.GetGivenUpRecoveries(), child.getDescriptor().HasRecovery) {
 			store.removeGivenUpShard(child)
@@ -104,6 +105,7 @@ func (store *Store) ObserveReplacements(replacements []*pb.ShardRecovery) {
 
 // requestReplacements repeats every request whose election has failed, or that has found no leader.
 func (store *Store) requestReplacements() {
+	store.ObserveReplacements(store.loss.replacements)
 	for local := range store.listReplicas() {
 		store.ObserveReplacements(local.replica.GetReplacements())
 		if replacements := store.maintenance.replacements; len(replacements) > 0 {

@@ -14,7 +14,7 @@ import (
 )
 
 // keptLog is a log that continues no usable checkpoint. It may hold the last copy of a write, and the file that it
-// depends on may return. It is an orphan if the manifest lacks its shard.
+// depends on may return. It is an orphan if the manifest lacks its shard, or has an earlier replica of it.
 type keptLog struct {
 	*raftlog.Group
 	// checkpoint is nil for an orphan.
@@ -112,7 +112,7 @@ func (store *Store) keepUnusableLogs(unusable []*raftlog.Group, recovered []lsm.
 	for _, group := range unusable {
 		key := group.GetKey()
 		index := slices.IndexFunc(recovered, func(found lsm.Recovered) bool { return found.ShardID == key.ShardID })
-		if index < 0 {
+		if index < 0 || recovered[index].ReplicaID < key.ReplicaID {
 			store.log.KeepGroup(group)
 			store.orphanLogKeys, isManifestStale = append(store.orphanLogKeys, key), true
 			continue
@@ -153,7 +153,7 @@ func (store *Store) removeOrphanLogs() {
 		case group == nil:
 		case local != nil && local.replicaID == key.ReplicaID: // A snapshot is being installed.
 			return false
-		case local != nil, hasEveryReplica, store.isRemoved(key.ShardID, key.ReplicaID):
+		case local != nil && (local.replicaID > key.ReplicaID || store.loss.isComplete(local.id)), hasEveryReplica, store.isRemoved(key.ShardID, key.ReplicaID):
 			group.Remove()
 		default:
 			return false

@@ -46,7 +46,7 @@ func TestLeaderThatRestartsWhileItRaisesTheEpochStaysIntact(t *testing.T) {
 	require.Equal(t, "value", cluster.get("later"))
 }
 
-// The returning replica is discarded while the surviving history has no leader. Either side then restarts.
+// The returning replica is discarded while the surviving history has no leader. Either side then restarts, or both do.
 func TestReplacementIsRecordedAfterTheProvingReplicaIsDiscarded(t *testing.T) {
 	restartSurvivors := func(cluster *testCluster) {
 		for _, node := range cluster.nodes[2:] {
@@ -57,6 +57,11 @@ func TestReplacementIsRecordedAfterTheProvingReplicaIsDiscarded(t *testing.T) {
 	for name, interrupt := range map[string]func(*testCluster){
 		"returned node stops":     func(cluster *testCluster) { cluster.nodes[0].kill() },
 		"surviving nodes restart": restartSurvivors,
+		"every node restarts": func(cluster *testCluster) {
+			cluster.nodes[0].kill()
+			restartSurvivors(cluster)
+			cluster.startNode(cluster.nodes[0])
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := startTestCluster(t, 5)
