@@ -42,27 +42,48 @@ func (view *View) ScrubTable(position *ScrubPosition, maxBytes int) (storedBytes
 	} else if err := source.VerifyMetadata(); err != nil {
 		return 0, false, err
 	}
-	*position = ScrubPosition{number: source.Number}
+	entryCount, nextKey, err := scrubEntries(source, span, maxBytes)
+	*position = ScrubPosition{source.Number, nextKey}
+	return int64(float64(source.FileBytes) * float64(entryCount) / float64(source.EntryCount)), false, err
+}
+
+// scrubEntries reads about maxBytes of span from the file of source. nextKey starts the unread part, and is nil if there is none.
+func scrubEntries(source *table.Table, span keyspan.Span, maxBytes int) (entryCount int, nextKey []byte, _ error) {
 	var cursor table.Cursor
 	cursor.Open(source, span, table.ModeBulk)
 	defer cursor.Close()
-	entryCount, readBytes := 0, 0
+	readBytes := 0
 	for entry := cursor.Next(); entry != nil; entry = cursor.Next() {
 		// The next call repeats this key's versions, so it must start above span.Start.
 		if readBytes >= maxBytes && bytes.Compare(entry.Key, span.Start) > 0 {
-			position.nextKey = bytes.Clone(entry.Key)
+			nextKey = bytes.Clone(entry.Key)
 			break
 		}
 		entryCount++
 		readBytes += len(entry.Key) + len(entry.Value) + scrubEntryBytes
 	}
-	return int64(float64(source.FileBytes) * float64(entryCount) / float64(source.EntryCount)), false, cursor.GetError()
+	return entryCount, nextKey, cursor.GetError()
 }
 
-// VerifyPaths checks that the file of each table is still in the directory.
+// VerifyBlocks reads span from the file of each table, whatever the caches hold, up to about maxBytes of each.
+// resumeKey starts the unverified part of span, and is nil if there is none.
+func (view *View) VerifyBlocks(span keyspan.Span, maxBytes int) (resumeKey []byte, _ error) {
+	for _, live := range view.tables {
+		_, nextKey, err := scrubEntries(live.file.Table, span, maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		if nextKey != nil {
+			span.End, resumeKey = nextKey, nextKey
+		}
+	}
+	return resumeKey, nil
+}
+
+// VerifyPaths checks that the file of each table is still in the directory, with intact metadata.
 func (view *View) VerifyPaths() error {
 	for _, live := range view.tables {
-		if err := live.file.VerifyPath(); err != nil {
+		if err := live.file.VerifyMetadata(); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
 	"github.com/wilvane/tidemark/internal/keyspan"
+	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/placement"
 	"github.com/wilvane/tidemark/internal/routing"
 	"github.com/wilvane/tidemark/internal/shard"
@@ -24,6 +25,8 @@ import (
 const (
 	// digestPageBytes bounds the work that one request causes, and so what continues after a call is cancelled.
 	digestPageBytes = 16 << 20
+	// verifiedPageBytes bounds what one request reads of each table, deleted versions included.
+	verifiedPageBytes = 2 * digestPageBytes
 	// digestTimeout covers the wait for a worker and the read of one page.
 	digestTimeout = 2 * time.Minute
 	// verifyRetryPeriod is how long a route may be stale, as it is during a split or a move.
@@ -208,6 +211,31 @@ func encodeDigest(digest shard.Digest, resumeKey []byte) *pb.ReplicaDigest {
 	return &pb.ReplicaDigest{Hash: hash, RowCount: digest.RowCount, ByteCount: digest.ByteCount, ResumeKey: resumeKey}
 }
 
+// verifyPage is ComputeDigestPage, which may read only the caches, and a check of the files of view that hold that page.
+func verifyPage(machine *shard.Machine, view *lsm.View, span keyspan.Span, readTimestamp hlc.Timestamp,
+	hasPeers bool) (digest shard.Digest, resumeKey []byte, err error) {
+	if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); err != nil {
+		return digest, nil, err
+	}
+	if resumeKey != nil {
+		span.End = resumeKey
+	}
+	switch span.End, err = view.VerifyBlocks(span, verifiedPageBytes); {
+	case err != nil:
+	case span.End != nil: // The page has skipped many deleted versions.
+		if digest, resumeKey, err = machine.ComputeDigestPage(span, readTimestamp, digestPageBytes); resumeKey == nil {
+			resumeKey = span.End
+		}
+		return digest, resumeKey, err
+	case resumeKey == nil:
+		err = view.VerifyPaths()
+	}
+	if err != nil && !hasPeers { // The open files and the caches are the only copy, so the replica must keep running.
+		err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v; export the rows before the node stops", err)
+	}
+	return digest, resumeKey, err
+}
+
 func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerification, respond func(*pb.ReplicaDigest)) {
 	span, readTimestamp := request.Span.GetKeySpan(), hlc.Timestamp(request.ReadTimestamp)
 	server.node.Store.WaitForTimestamp(identity.ShardID(request.ShardId), span, readTimestamp, func(machine *shard.Machine, failure *pb.Error) {
@@ -218,12 +246,7 @@ func (server *Server) handleDigest(_ identity.NodeID, request *pb.ShardVerificat
 		view, hasPeers := machine.GetTree().AcquireView(), machine.GetState().Descriptor.HasOtherVoter(server.identity.Load().NodeID)
 		server.executor.Submit(env.TaskInspect, func() {
 			defer view.Release()
-			digest, resumeKey, err := machine.ComputeDigestPage(span, readTimestamp, digestPageBytes)
-			if err == nil && resumeKey == nil {
-				if err = view.VerifyPaths(); err != nil && !hasPeers { // The open files are the only copy, so the replica must keep running.
-					err = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v; export the rows before the node stops", err)
-				}
-			}
+			digest, resumeKey, err := verifyPage(machine, view, span, readTimestamp, hasPeers)
 			response := encodeDigest(digest, resumeKey)
 			if failure, isRefusal := errors.AsType[*pb.Error](err); isRefusal {
 				response = &pb.ReplicaDigest{Error: failure}
