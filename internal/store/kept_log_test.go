@@ -11,6 +11,33 @@ import (
 	"github.com/wilvane/tidemark/internal/replica"
 )
 
+// The child's writes fill the log while the parent has no leader. Only the three kept logs have the parent's write.
+func TestKeptLogsThatAreRewrittenForSizeKeepTheLastCopiesOfAWrite(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.erasureDeadline = time.Hour // Erasure would truncate the logs.
+	cluster.restartNodes((*testNode).kill, cluster.nodes...)
+	cluster.splitShard("m", testShardID+1)
+	cluster.world.RunFor(time.Second)
+	cluster.requestCheckpoints()
+	followers := cluster.listFollowers()
+	holders := []*testNode{cluster.waitForLeader(), followers[0], followers[1]}
+	followers[2].kill()
+	followers[3].kill()
+	cluster.put("first", "acknowledged")
+	cluster.requestCheckpoints() // The write precedes the checkpoint whose tables become corrupt.
+	for _, node := range holders {
+		node.reportCorruption(testShardID)
+	}
+	cluster.fillShard()
+	for _, node := range holders {
+		require.Less(t, node.store.log.GetBytes(), int64(node.store.log.GetStats().WrittenBytes)*3/4, "the kept log pins no old segment")
+	}
+	cluster.startNode(followers[2])
+	cluster.startNode(followers[3])
+	cluster.recoverShard()
+	require.Equal(t, "acknowledged", cluster.get("first"))
+}
+
 // The former leader resumes with the belief that it leads, and has committed entries that the recovery gave up.
 func TestSnapshotFromBeforeARecoveryDoesNotReplaceAKeptLog(t *testing.T) {
 	damages := map[string]func(*testCluster, *testNode){

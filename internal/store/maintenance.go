@@ -223,7 +223,10 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 		pinning, _ := store.findReplica(pin.Key.ShardID)
 		switch local := store.shardsByID[pin.Key.ShardID]; {
 		case mayRewrite && local != nil && local.keptLog != nil && !local.isBusy:
-			local.keptLog.Truncate(local.keptLog.checkpoint.AppliedIndex)
+			// The tables that cover its prefix are corrupt, so only a leader shows that the prefix is no last copy.
+			if store.loss.offeredShards[local.id] {
+				local.keptLog.Truncate(local.keptLog.checkpoint.AppliedIndex)
+			}
 			rewriteGroup(local.keptLog.Group)
 		case isErasureDue && local != nil && local.keptLog != nil && !local.isBusy:
 			// It is not truncated, because the tables that cover its prefix are corrupt.
