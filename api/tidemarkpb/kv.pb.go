@@ -2626,8 +2626,10 @@ type GetRoutesResponse struct {
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// That node's time. Unlike the result of GetTimestamp, it advances while the shards are idle.
 	ClockTimestamp uint64 `protobuf:"fixed64,5,opt,name=clock_timestamp,json=clockTimestamp,proto3" json:"clock_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has not compared its clock with another node's since it started, so clock_timestamp may be far off.
+	IsClockUnchecked bool `protobuf:"varint,6,opt,name=is_clock_unchecked,json=isClockUnchecked,proto3" json:"is_clock_unchecked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
@@ -2693,6 +2695,13 @@ func (x *GetRoutesResponse) GetClockTimestamp() uint64 {
 		return x.ClockTimestamp
 	}
 	return 0
+}
+
+func (x *GetRoutesResponse) GetIsClockUnchecked() bool {
+	if x != nil {
+		return x.IsClockUnchecked
+	}
+	return false
 }
 
 var File_api_tidemarkpb_kv_proto protoreflect.FileDescriptor
@@ -2886,14 +2895,15 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"9\n" +
 	"\x10GetRoutesRequest\x12%\n" +
-	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xd0\x01\n" +
+	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\"\xfe\x01\n" +
 	"\x11GetRoutesResponse\x12*\n" +
 	"\x06routes\x18\x01 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.tidemark.v1.NodeAddressR\x05nodes\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp*\xfc\x03\n" +
+	"\x0fclock_timestamp\x18\x05 \x01(\x06R\x0eclockTimestamp\x12,\n" +
+	"\x12is_clock_unchecked\x18\x06 \x01(\bR\x10isClockUnchecked*\xfc\x03\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x01\x12\x19\n" +

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -59,6 +61,21 @@ func (app *app) openChannels() (channels []*grpc.ClientConn, err error) {
 		channels = append(channels, channel)
 	}
 	return channels, nil
+}
+
+// getRoutesAndTime is GetRoutes for a caller that uses ClockTimestamp. It asks until a node has checked its clock.
+func (app *app) getRoutesAndTime(ctx context.Context, cluster *client.Client) (*pb.GetRoutesResponse, error) {
+	const retryDelay = 20 * time.Millisecond
+	for deadline := time.Now().Add(app.timeout); ; time.Sleep(retryDelay) {
+		routes, err := cluster.GetRoutes(ctx)
+		if err != nil || !routes.IsClockUnchecked {
+			return routes, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("get the cluster's time: %w", pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"node %d has not reached enough other nodes to check its clock", routes.NodeId))
+		}
+	}
 }
 
 // addEndpoints lets the later connections of a long command outlast the nodes in --endpoints.

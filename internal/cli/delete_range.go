@@ -188,7 +188,7 @@ func (app *app) getAgeCutoff(ctx context.Context, startTime time.Time, age time.
 	if err != nil {
 		return 0, err
 	}
-	routes, err := cluster.GetRoutes(ctx)
+	routes, err := app.getRoutesAndTime(ctx, cluster)
 	if err != nil {
 		return 0, err
 	}

@@ -157,7 +157,7 @@ func (app *app) exportSpan(ctx context.Context, path string, flags *exportFlags)
 	if export.cluster, err = app.dialClient(ctx); err != nil {
 		return err
 	}
-	routes, err := export.cluster.GetRoutes(ctx)
+	routes, err := app.getRoutesAndTime(ctx, export.cluster)
 	if err != nil {
 		return err
 	}

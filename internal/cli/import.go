@@ -129,7 +129,7 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 	if load.cluster, err = app.dialClient(ctx); err != nil {
 		return err
 	}
-	routes, err := load.cluster.GetRoutes(ctx)
+	routes, err := app.getRoutesAndTime(ctx, load.cluster)
 	if err != nil {
 		return err
 	}

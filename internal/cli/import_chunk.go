@@ -90,7 +90,7 @@ func (load *importer) sendChunk() {
 
 // recheckRows is removePurgedRows with a new listing, which covers the purges that have left the history since the last.
 func (load *importer) recheckRows(rows []client.Row, counts *importCounts) ([]client.Row, error) {
-	routes, err := load.cluster.GetRoutes(load.ctx)
+	routes, err := load.app.getRoutesAndTime(load.ctx, load.cluster)
 	if err != nil {
 		return nil, err
 	}

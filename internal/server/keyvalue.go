@@ -71,7 +71,7 @@ func (service *keyValueService) GetRoutes(ctx context.Context, request *pb.GetRo
 	return callOnLoop(ctx, server, func(done func(*pb.GetRoutesResponse, *pb.Error)) {
 		stored := server.identity.Load()
 		response := &pb.GetRoutesResponse{NodeId: uint32(stored.NodeID), ClusterId: uint64(stored.ClusterID),
-			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), Routes: server.node.Routes.List(span)}
+			ClockTimestamp: uint64(server.clock.GetPhysicalTime()), IsClockUnchecked: !server.clock.HasEstimate(), Routes: server.node.Routes.List(span)}
 		if server.authorizer != nil {
 			// Whether span overlaps the hidden part of a shard would reveal that shard's bounds.
 			response.Routes = slices.DeleteFunc(server.node.Access.ClipRoutes(getCaller(ctx).Name, response.Routes),
