@@ -83,7 +83,7 @@ func (call *streamCall) serveUnfencedPurge(request *pb.Request) {
 		return
 	}
 	server.node.Purges.IssueSealFence(request.Write.RangeDeletes, func(fence *pb.Fence, failure *pb.Error) {
-		if stream.isClosed.Load() {
+		if stream.isClosed.Load() || stream.transport.isCancelled() {
 			failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the stream of a purge without a fence has ended")
 		}
 		if failure != nil {

@@ -82,6 +82,9 @@ func (connection *framedConnection) close() {
 	connection.finishLargeMessage()()
 }
 
+// isCancelled is always false, because the loop closes the connection as soon as it fails.
+func (*framedConnection) isCancelled() bool { return false }
+
 func (connection *framedConnection) handleReady(isReadable, isWritable bool) {
 	if isWritable {
 		connection.resumeSending()

@@ -19,6 +19,8 @@ type streamTransport interface {
 	requestSend(isFlushCertain bool)
 	// resumeReceiving runs on the loop when the stream may have credit again.
 	resumeReceiving()
+	// isCancelled reports whether the caller is known to have gone, even if the stream is not closed yet.
+	isCancelled() bool
 }
 
 // clientStream admits the requests of one stream of batches, and queues their responses. Whatever produces

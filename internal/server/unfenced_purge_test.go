@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -19,6 +20,24 @@ func makeUnfencedPurge(span *pb.Span) *pb.WriteRequest {
 
 func TestUnfencedPurgeIsDroppedOnceItsStreamHasEnded(t *testing.T) {
 	t.Parallel()
+	for name, endStream := range map[string]func(*testing.T, pb.KeyValue_StreamClient, context.CancelFunc){
+		"cancellation": func(_ *testing.T, _ pb.KeyValue_StreamClient, cancel context.CancelFunc) { cancel() },
+		"cancellation after the last request": func(t *testing.T, stream pb.KeyValue_StreamClient, cancel context.CancelFunc) {
+			require.NoError(t, stream.CloseSend())
+			time.Sleep(100 * time.Millisecond) // A cancellation that overtakes the half-close only repeats the case above.
+			cancel()
+		},
+		"malformed message": func(t *testing.T, stream pb.KeyValue_StreamClient, _ context.CancelFunc) {
+			malformed := &pb.RequestBatch{}
+			malformed.ProtoReflect().SetUnknown([]byte{0xff})
+			require.NoError(t, stream.Send(malformed))
+		},
+	} {
+		t.Run(name, func(t *testing.T) { requireDroppedPurge(t, endStream) })
+	}
+}
+
+func requireDroppedPurge(t *testing.T, endStream func(*testing.T, pb.KeyValue_StreamClient, context.CancelFunc)) {
 	cluster := localtest.StartCluster(t, local.Options{NodeCount: 3})
 	connection := dialNode(t, cluster.Nodes[0])
 	service, purges := pb.NewKeyValueClient(connection), pb.NewPurgesClient(connection)
@@ -26,19 +45,24 @@ func TestUnfencedPurgeIsDroppedOnceItsStreamHasEnded(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] { // Without a quorum, the first node cannot fix a fence.
 		require.NoError(t, node.Kill())
 	}
-	stream, err := service.Stream(t.Context())
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream, err := service.Stream(ctx)
 	require.NoError(t, err)
 	requests := []*pb.Request{{Tag: 1, Write: makeUnfencedPurge(abandoned)}, {Tag: 2, GetRoute: &pb.GetRouteRequest{}}}
 	require.NoError(t, stream.Send(&pb.RequestBatch{Requests: requests}))
 	_, err = stream.Recv() // The node has started the purge.
 	require.NoError(t, err)
-	// The node ends the stream at a malformed message. After a cancellation, the test could not know when the node has noticed.
-	malformed := &pb.RequestBatch{}
-	malformed.ProtoReflect().SetUnknown([]byte{0xff})
-	require.NoError(t, stream.Send(malformed))
+	endStream(t, stream, cancel)
 	for err == nil {
 		_, err = stream.Recv()
 	}
+	// gRPC has now queued any RST_STREAM, so the node reads it before a later call on the same connection.
+	barrier, err := service.Stream(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, barrier.Send(&pb.RequestBatch{Requests: requests[1:]}))
+	_, err = barrier.Recv()
+	require.NoError(t, err)
 	require.NoError(t, cluster.StartNodes(t.Context(), cluster.Nodes[1:]...))
 
 	stream, err = service.Stream(t.Context())
