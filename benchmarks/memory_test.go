@@ -27,9 +27,13 @@ import (
 	"github.com/wilvane/tidemark/internal/framed"
 	"github.com/wilvane/tidemark/internal/local"
 	"github.com/wilvane/tidemark/internal/local/localtest"
+	"github.com/wilvane/tidemark/internal/server"
+	"github.com/wilvane/tidemark/internal/store"
 )
 
 var nodeMemoryMiB = flag.Int64("node-memory", 0, "each node's memory in BenchmarkMemory, in MiB (default: that of the case)")
+
+const tinyCount, largeBytes = pb.MaxBatchBytes / (pb.OperationOverheadBytes + 4), pb.MaxValueBytes - pb.OperationOverheadBytes - 4
 
 // encodedCodec sends a message that is encoded already, so that the callers share one copy.
 type encodedCodec struct{}
@@ -142,9 +146,14 @@ func getPeakResidentMiB(b *testing.B, cluster *local.Cluster) (peakMiB float64) 
 	return peakMiB
 }
 
-// BenchmarkMemory reports the nodes' peak resident memory under the largest writes. Run it with -benchtime 1x.
+// getCrossShardLimit returns the most operations that a node with memoryMiB accepts in a cross-shard write.
+func getCrossShardLimit(memoryMiB int64) int {
+	return min(store.DivideMemory(server.GetStoreMemoryBytes(memoryMiB<<20)).CrossShardOperationCount, tinyCount)
+}
+
+// BenchmarkMemory reports the nodes' peak resident memory under the largest writes. It fails if a refused one takes a node past its limit.
+// Run it with -benchtime 1x.
 func BenchmarkMemory(b *testing.B) {
-	const tinyCount, largeBytes = pb.MaxBatchBytes / (pb.OperationOverheadBytes + 4), pb.MaxValueBytes - pb.OperationOverheadBytes - 4
 	validInterfaces := []string{"unary", "stream", "framed", "go"}
 	for _, test := range []struct {
 		name                                      string
@@ -155,7 +164,9 @@ func BenchmarkMemory(b *testing.B) {
 	}{
 		{"invalid", 8_000_000, 0, 0, 256, 1, []string{"unary", "stream", "framed"}},
 		{"tiny", tinyCount, 0, 1, 256, 1, validInterfaces},
-		{"tiny-cross-shard", 204_800, 0, 2, 256, 1, validInterfaces}, // The limit of such a node.
+		{"tiny-cross-shard", tinyCount, 0, 2, 256, 1, validInterfaces},
+		{"first-refused-cross-shard", getCrossShardLimit(cmp.Or(*nodeMemoryMiB, 256)) + 1, 0, 2, 256, 1, []string{"unary"}},
+		{"last-accepted-cross-shard", getCrossShardLimit(cmp.Or(*nodeMemoryMiB, 256)), 0, 2, 256, 1, validInterfaces},
 		{"most-tiny-cross-shard", tinyCount, 0, 2, 1024, 1, validInterfaces},
 		{"many-tiny", tinyCount, 0, 1, 512, 16, validInterfaces},
 		{"many-large", 4, largeBytes, 1, 512, 64, append([]string{"unary-shared", "go-grpc"}, validInterfaces...)},
@@ -171,13 +182,22 @@ func BenchmarkMemory(b *testing.B) {
 						senders[index] = newWriteSender(b, interfaceName, cluster.Nodes[0], write)
 					}
 				}
-				startTime := time.Now()
-				acknowledgedCount := sendWrites(b, senders, test.usedShardCount > 0)
+				startTime, isRefused := time.Now(), test.usedShardCount > 1 && test.mutationCount > getCrossShardLimit(memoryMiB)
+				var acknowledgedCount int64
+				if isRefused {
+					require.ErrorContains(b, senders[0](b.Context()), fmt.Sprintf("has %d operations, ", test.mutationCount))
+				} else {
+					acknowledgedCount = sendWrites(b, senders, test.usedShardCount > 0)
+				}
 				b.ReportMetric(float64(time.Since(startTime).Nanoseconds()), "ns/op")
 				time.Sleep(2 * time.Second) // The followers apply and flush.
 				b.ReportMetric(float64(acknowledgedCount), "writes")
-				b.ReportMetric(getPeakResidentMiB(b, cluster), "peak-MiB")
+				peakMiB := getPeakResidentMiB(b, cluster)
+				b.ReportMetric(peakMiB, "peak-MiB")
 				b.ReportMetric(float64(memoryMiB), "limit-MiB")
+				if isRefused {
+					require.LessOrEqual(b, peakMiB, float64(memoryMiB), "peak resident MiB after a refused write")
+				}
 			})
 		}
 	}
