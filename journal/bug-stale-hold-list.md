@@ -9,7 +9,7 @@ list lacked the hold. `purge settings`, `node list` and `shard list` had the sam
 
 **Fix.** These readers first get a sequence from a committed write, and wait for the records up to it. The lists of nodes and shards must
 also answer during an outage, so after a second they use the node's copy, and say so with `is_unconfirmed`. A receipt's state comes from a
-confirmed read already; only the holds that explain its delay still come from a report.
+confirmed read already; the holds that explain its delay [were fixed later](bug-receipt-omits-hold.md).
 
 **Tests.** `TestDeposedDirectoryLeaderConfirmsNoRead`, `TestDirectoryLeaderWithoutAQuorumConfirmsNoList`.
 

@@ -183,8 +183,10 @@ func (x *Role) GetSealSpans() []*Span {
 }
 
 type RoleList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Roles         []*Role                `protobuf:"bytes,1,rep,name=roles,proto3" json:"roles,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Roles []*Role                `protobuf:"bytes,1,rep,name=roles,proto3" json:"roles,omitempty"`
+	// Set by ListRoles if the directory did not answer. The roles are then those that the node enforces, which may be old.
+	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *RoleList) GetRoles() []*Role {
 		return x.Roles
 	}
 	return nil
+}
+
+func (x *RoleList) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type ListRolesRequest struct {
@@ -375,9 +384,10 @@ const file_api_tidemarkpb_roles_proto_rawDesc = "" +
 	"\n" +
 	"hold_spans\x18\a \x03(\v2\x11.tidemark.v1.SpanR\tholdSpans\x120\n" +
 	"\n" +
-	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"3\n" +
+	"seal_spans\x18\b \x03(\v2\x11.tidemark.v1.SpanR\tsealSpans\"Z\n" +
 	"\bRoleList\x12'\n" +
-	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\"\x12\n" +
+	"\x05roles\x18\x01 \x03(\v2\x11.tidemark.v1.RoleR\x05roles\x12%\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"\x12\n" +
 	"\x10ListRolesRequest\"\x15\n" +
 	"\x13WaitForRolesRequest\"\xfb\x01\n" +
 	"\x11ChangeRoleRequest\x12=\n" +

@@ -19,14 +19,18 @@ const removalTimeout, additionTimeout = 5 * time.Second, time.Second
 // enforceMethod succeeds once the node enforces the current roles, and has answered the requests that earlier ones admitted.
 var enforceMethod = rpc.NewMethod[pb.WaitForRolesRequest, pb.Response](80)
 
-// ListRoles returns the current roles or, while the directory is unavailable, those that the node enforces.
+// ListRoles returns the current roles or, while the directory is unavailable, those that the node enforces, marked as unconfirmed.
 func (gate *Gate) ListRoles(done func(*pb.RoleList, *pb.Error)) {
 	gate.syncRoles(func(failure *pb.Error) {
 		if !gate.IsConfirmed() {
 			done(nil, failure)
 			return
 		}
-		done(decodeRoles(gate.options.Directory.GetSetting(security.RolesSetting)))
+		list, decodeFailure := decodeRoles(gate.options.Directory.GetSetting(security.RolesSetting))
+		if decodeFailure == nil {
+			list.IsUnconfirmed = failure != nil
+		}
+		done(list, decodeFailure)
 	})
 }
 

@@ -116,6 +116,9 @@ func callRoles[Request any](app *app, command *cobra.Command,
 	if app.certsDirectory == "" {
 		app.printProgress("Warning: this cluster does not use TLS, so it does not enforce roles.")
 	}
+	if list.IsUnconfirmed {
+		app.printProgress(unconfirmedListWarning)
+	}
 	roles := []map[string]any{}
 	var rows [][]any
 	for _, role := range list.Roles {

@@ -23,10 +23,10 @@ const (
 )
 
 // GetErasureEvidence calls done with evidence that includes every regression whose report the
-// service answered before the call.
+// service answered before the call. The node then has every record that was written before the call.
 func (directory *Directory) GetErasureEvidence(done func(*directorypb.ErasureEvidence, *pb.Error)) {
 	directory.callService(&directorypb.ServiceRequest{GetErasureEvidence: true}, callTimeout, func(response *directorypb.ServiceResponse) {
-		done(response.ErasureEvidence, response.Error)
+		directory.waitForSequence(response.RecordSequence, response.Error, func(failure *pb.Error) { done(response.ErasureEvidence, failure) })
 	})
 }
 
@@ -63,7 +63,9 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			}
 			evidence.Nodes = append(evidence.Nodes, described)
 		}
-		respond(&directorypb.ServiceResponse{ErasureEvidence: evidence})
+		respond(&directorypb.ServiceResponse{
+			ErasureEvidence: evidence, RecordSequence: service.encodedRecords.getLastSequence(), Epoch: service.catalog.getCluster().GetEpoch(),
+		})
 	})
 }
 

@@ -147,7 +147,8 @@ func TestDirectoryLeaderWithoutAQuorumConfirmsNoList(t *testing.T) {
 	require.Eventually(t, func() bool {
 		_, err := fleet.TransferLeader(t.Context(), &pb.TransferLeaderRequest{ShardId: 1, NodeId: uint32(cluster.Nodes[0].ID)})
 		nodes, _ := fleet.ListNodes(t.Context(), &pb.ListNodesRequest{})
-		return err == nil && nodes != nil && !nodes.IsUnconfirmed
+		roles, _ := pb.NewRolesClient(connection).ListRoles(t.Context(), &pb.ListRolesRequest{})
+		return err == nil && nodes != nil && !nodes.IsUnconfirmed && roles != nil && !roles.IsUnconfirmed
 	}, time.Minute, 10*time.Millisecond)
 	// The leader cannot tell whether the others have elected another, which may have changed the records.
 	for _, node := range cluster.Nodes[1:] {
@@ -171,6 +172,10 @@ func TestDirectoryLeaderWithoutAQuorumConfirmsNoList(t *testing.T) {
 	calls.Go(func() {
 		shards, err := fleet.ListShards(t.Context(), &pb.ListShardsRequest{})
 		assert.True(t, shards.GetIsUnconfirmed(), "%v", err)
+	})
+	calls.Go(func() {
+		roles, err := pb.NewRolesClient(connection).ListRoles(t.Context(), &pb.ListRolesRequest{})
+		assert.True(t, roles.GetIsUnconfirmed(), "%v", err)
 	})
 	calls.Wait()
 }

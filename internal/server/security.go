@@ -93,6 +93,9 @@ func (service *roleService) WaitForRoles(ctx context.Context, _ *pb.WaitForRoles
 	if err != nil {
 		return nil, err
 	}
+	if list.IsUnconfirmed {
+		return nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the directory shard does not answer, so the current roles are unknown")
+	}
 	return callOnLoop(ctx, service.server, func(done func(*pb.RoleList, *pb.Error)) {
 		service.server.node.Access.WaitForRoles(func(failure *pb.Error) { done(list, failure) })
 	})
