@@ -35,11 +35,13 @@ type call struct {
 	// payload is the encoded Request, without the fields that appendAttempt adds.
 	payload []byte
 	// isDirect is the flag of the current attempt.
-	isDirect  bool
-	id        writeID
-	cutoff    Timestamp
-	retry     routing.Call
-	startTime time.Duration
+	isDirect bool
+	// isNamed is set for a named purge, and mayHoldName once its name may be claimed. hasClaim is set if that is certain.
+	isNamed, mayHoldName, hasClaim bool
+	id                             writeID
+	cutoff                         Timestamp
+	retry                          routing.Call
+	startTime                      time.Duration
 	// attemptTime is when the current attempt began or, for a delayed call, when the next one is due.
 	attemptTime time.Duration
 }
@@ -59,14 +61,19 @@ func (client *Client) newCall(ctx context.Context, request *pb.Request, span key
 	if callCount == 1 && client.monitor.isIdle.Load() {
 		notifyChannel(client.monitor.wake)
 	}
+	return client.encodeCall(ctx, request, size, span), nil
+}
+
+// encodeCall returns the call of a valid request of size bytes, whose share of the pending limits is reserved.
+func (client *Client) encodeCall(ctx context.Context, request *pb.Request, size int, span keyspan.Span) *call {
 	payload := make([]byte, size, size+len(span.Start)+len(span.End))
 	_, _ = request.MarshalToSizedBufferVT(payload) // It cannot fail on a buffer of its size.
 	bounds := append(append(payload[size:], span.Start...), span.End...)
 	now := client.getTime()
 	return &call{
-		client: client, ctx: ctx, payload: payload, startTime: now, attemptTime: now,
+		client: client, ctx: ctx, payload: payload, startTime: now, attemptTime: now, isNamed: request.Write.GetPurge().GetName() != "",
 		retry: routing.MakeCall(request, keyspan.Span{Start: bounds[:len(span.Start)], End: bounds[len(span.Start):]}),
-	}, nil
+	}
 }
 
 func (client *Client) releasePending(size int) {
@@ -205,6 +212,7 @@ func (call *call) handleFailure(failure *pb.Error) {
 		return
 	}
 	isRetryable, needsNewID := call.retry.HandleFailure(failure)
+	call.mayHoldName = call.mayHoldName || call.isNamed && failure.Code != pb.ErrorCode_ERROR_CODE_OVERLOADED
 	if needsNewID {
 		call.releaseID() // The next attempt gets a new one.
 	} else if !isRetryable {
@@ -243,7 +251,7 @@ func (call *call) fail(cause error) {
 	if call.retry.GetLastFailure() == nil {
 		call.retry.RecordFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not sent"))
 	}
-	call.finish(nil, convertError(call.retry.GetFinalError(call.retry.Operation == routing.OperationWrite), cause))
+	call.finish(nil, call.reportHeldName(convertError(call.retry.GetFinalError(call.retry.Operation == routing.OperationWrite), cause)))
 }
 
 func (call *call) finish(response *pb.Response, err error) {

@@ -23,12 +23,25 @@ func (call *call) addWriteAfterClaim() {
 		request := new(pb.Request)
 		_ = request.UnmarshalVT(call.payload) // newCall has encoded it. The caller may have reused its batch.
 		request.Write.Purge.ClaimsOnly = false
-		write, err := call.client.newCall(call.ctx, request, keyspan.Span{Start: request.Write.GetHomeKey()})
-		if err != nil {
-			finish(nil, err)
-			return
+		// The write takes the place of the claim, so no limit of the client refuses it.
+		client, size := call.client, request.SizeVT()
+		client.pendingBytes.Add(int64(size))
+		if client.pendingCalls.Add(1) == 1 && client.monitor.isIdle.Load() {
+			notifyChannel(client.monitor.wake)
 		}
+		write := client.encodeCall(call.ctx, request, size, keyspan.Span{Start: request.Write.GetHomeKey()})
+		write.mayHoldName, write.hasClaim = true, true
 		write.cutoff, write.startTime, write.done = call.cutoff, call.startTime, finish
 		write.dispatch()
 	}
+}
+
+// reportHeldName makes failure UNAVAILABLE if it is a refusal of the last attempt, but an earlier one may have claimed the purge's name.
+// A refused call has changed nothing.
+func (call *call) reportHeldName(failure *Error) *Error {
+	if failure.Code == pb.ErrorCode_ERROR_CODE_OVERLOADED && call.mayHoldName || failure.Code == pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED && call.hasClaim {
+		failure.Code = pb.ErrorCode_ERROR_CODE_UNAVAILABLE
+		failure.Message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff: " + failure.Message
+	}
+	return failure
 }

@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/keyspan"
 )
 
 func TestNamedPurgeHasAnUnknownOutcomeOnlyAfterItsCutoffIsStored(t *testing.T) {
@@ -32,4 +36,79 @@ func TestNamedPurgeHasAnUnknownOutcomeOnlyAfterItsCutoffIsStored(t *testing.T) {
 			require.Equal(t, testTimestamp, write.Cutoff)
 		}
 	}
+}
+
+func makeNamedPurge() *Batch {
+	var batch Batch
+	batch.DeleteRange(NewPrefixSpan([]byte("acme/")))
+	batch.SetPurgeName("job")
+	batch.SetCutoff(Timestamp(testTimestamp))
+	return &batch
+}
+
+// startAnsweringCluster answers the first write with firstCode and the others with laterCode. UNSPECIFIED stands for a stored claim.
+func startAnsweringCluster(t *testing.T, firstCode, laterCode pb.ErrorCode) *scriptedCluster {
+	var writeCount atomic.Int32
+	return startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response {
+		code := laterCode
+		if writeCount.Add(1) == 1 {
+			code = firstCode
+		}
+		if code == pb.ErrorCode_ERROR_CODE_UNSPECIFIED {
+			return &pb.Response{Write: &pb.WriteResponse{Cutoff: testTimestamp}}
+		}
+		return &pb.Response{Error: pb.NewError(code, "injected")}
+	})
+}
+
+func TestNamedPurgeIsDeniedOnlyBeforeItsClaim(t *testing.T) {
+	for firstCode, expected := range map[pb.ErrorCode]error{
+		pb.ErrorCode_ERROR_CODE_OVERLOADED: ErrPermissionDenied, pb.ErrorCode_ERROR_CODE_UNSPECIFIED: ErrUnavailable,
+	} {
+		client := startAnsweringCluster(t, firstCode, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED).dial(t, Options{})
+		_, err := client.Write(t.Context(), makeNamedPurge())
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestNamedPurgeThatMayHoldItsNameDoesNotFailAsOverloaded(t *testing.T) {
+	for _, firstCode := range []pb.ErrorCode{pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_UNAVAILABLE} {
+		cluster := startAnsweringCluster(t, firstCode, pb.ErrorCode_ERROR_CODE_OVERLOADED)
+		ctx, cancel := context.WithCancel(t.Context())
+		outcome := make(chan error, 1)
+		cluster.dial(t, Options{}).WriteAsync(ctx, makeNamedPurge(), func(_ WriteResult, err error) { outcome <- err })
+		cluster.waitForWrites(t, 6)
+		cancel()
+		if err := <-outcome; !errors.Is(err, ErrOutcomeUnknown) { // That is the result of a cancellation during an attempt.
+			require.ErrorIs(t, err, ErrUnavailable)
+		}
+	}
+}
+
+func TestNamedPurgeWhoseAttemptsWereAllRefusedFailsAsOverloaded(t *testing.T) {
+	client := startAnsweringCluster(t, 0, 0).dial(t, Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	batch := makeNamedPurge()
+	call, err := client.newCall(ctx, &pb.Request{Write: &pb.WriteRequest{RangeDeletes: batch.rangeDeletes, Purge: batch.purge}}, keyspan.Span{})
+	require.NoError(t, err)
+	call.done = func(_ *pb.Response, failure error) { err = failure }
+	call.handleFailure(pb.NewError(pb.ErrorCode_ERROR_CODE_OVERLOADED, "injected"))
+	require.ErrorIs(t, err, ErrOverloaded)
+}
+
+func TestPendingLimitDoesNotRefuseTheWriteAfterAClaim(t *testing.T) {
+	var client atomic.Pointer[Client]
+	var takeSlot sync.Once
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Write.Purge.ClaimsOnly {
+			takeSlot.Do(func() { client.Load().pendingCalls.Add(1) }) // As another call does once the claim has finished.
+			return &pb.Response{Write: &pb.WriteResponse{Cutoff: testTimestamp}}
+		}
+		return &pb.Response{Write: &pb.WriteResponse{Cutoff: testTimestamp, CommitTimestamp: testTimestamp}}
+	})
+	client.Store(cluster.dial(t, Options{MaxPendingCalls: 1}))
+	_, err := client.Load().Write(t.Context(), makeNamedPurge())
+	client.Load().pendingCalls.Add(-1)
+	require.NoError(t, err)
 }

@@ -159,7 +159,7 @@ func (connection *connection) enqueue(call *call) error {
 	}
 	// A silent node is not overloaded but failing, and its calls move to the next leader.
 	now, overloadEndTime := call.attemptTime, &connection.client.overloadEndTime
-	if call.probe == nil && connection.pending.isCongested(now, int64(now) < overloadEndTime.Load()) &&
+	if call.probe == nil && !call.hasClaim && connection.pending.isCongested(now, int64(now) < overloadEndTime.Load()) &&
 		call.retry.GetLastFailure() == nil && connection.getSilence(now) < maxQueueDelay {
 		overloadEndTime.Store(int64(now + overloadLifetime))
 		connection.mutex.Unlock()

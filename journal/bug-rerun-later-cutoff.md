@@ -26,4 +26,4 @@ stores it, and passes it to each run.
 now fails as unavailable and not applied.
 
 **Cost:** A first run of a named purge sends its batch twice, and adds a write to the directory and a `Cancel` on its home shard. Its time was not
-measured. If a node or the client refuses the second request before it reaches the claim, for overload or a permission just revoked, the name keeps the cutoff.
+measured. A refusal of the second request [left the name with its cutoff](bug-overloaded-purge-keeps-name.md).

@@ -14,7 +14,7 @@ from grpc_status import rpc_status
 
 import tidemark
 from tidemark import Client, Span
-from tidemark._retry import Sequencer
+from tidemark._retry import AttemptError, Retry, Sequencer
 from tidemark.proto import kv_pb2, purges_pb2
 
 
@@ -197,3 +197,30 @@ def test_named_purge_has_an_unknown_outcome_only_after_its_cutoff_is_stored(clie
     assert [write.purge.claims_only for write in proxy.writes[2:]] == [True, True, False]
     assert not result.already_run
     assert [row.key for row in client.scan(span)] == [b"claimed/new"]
+
+
+@pytest.mark.parametrize(
+    ("first_code", "later_code", "expected"),
+    [
+        (kv_pb2.ERROR_CODE_OVERLOADED, kv_pb2.ERROR_CODE_OVERLOADED, tidemark.OverloadedError),
+        (kv_pb2.ERROR_CODE_OVERLOADED, kv_pb2.ERROR_CODE_PERMISSION_DENIED, tidemark.PermissionDeniedError),
+        (kv_pb2.ERROR_CODE_UNAVAILABLE, kv_pb2.ERROR_CODE_OVERLOADED, tidemark.UnavailableError),
+        (None, kv_pb2.ERROR_CODE_OVERLOADED, tidemark.UnavailableError),
+        (None, kv_pb2.ERROR_CODE_PERMISSION_DENIED, tidemark.UnavailableError),
+    ],
+)
+def test_named_purge_is_refused_only_if_its_name_is_unchanged(
+    client: Client, monkeypatch: pytest.MonkeyPatch, first_code: int | None, later_code: int, expected: type[Exception]
+) -> None:
+    codes = [first_code, later_code]  # None stands for a stored claim.
+
+    def call_method(_method: str, _request: Any, _response_type: Any, retry: Retry) -> kv_pb2.WriteResponse:
+        while (code := codes.pop(0)) is not None:
+            if not codes:
+                monkeypatch.setattr(retry, "get_remaining_seconds", lambda: 0)
+            retry.wait_after_failure(AttemptError(code, "injected"))
+        return kv_pb2.WriteResponse()
+
+    monkeypatch.setattr(client._connection, "call_method", call_method)
+    with pytest.raises(expected):
+        client.delete_range(Span.from_prefix(b"refused/"), name="refused", cutoff=time.time_ns())

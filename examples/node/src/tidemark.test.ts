@@ -12,7 +12,7 @@ import tls from "node:tls";
 
 import * as grpc from "@grpc/grpc-js";
 
-import { type Batch, Tidemark } from "./tidemark";
+import { type Batch, Tidemark, TidemarkError } from "./tidemark";
 
 const directory = mkdtempSync(path.join(tmpdir(), "tidemark-node-"));
 const binary = path.join(directory, "tidemark");
@@ -107,6 +107,29 @@ test("a named purge whose claim is not confirmed is not applied", async (context
   }
   await assert.rejects(failing.write({ rangeDeletes: [span], purge: { name: "unconfirmed" } }), { code: "UNAVAILABLE" });
   assert.deepEqual(requests.map((request) => request.purge?.claimsOnly), [true]);
+});
+
+test("a named purge is refused only if its name is unchanged", async (context) => {
+  // An undefined code stands for a stored claim.
+  for (const [firstCode, laterCode, expectedCode] of [
+    ["OVERLOADED", "OVERLOADED", "OVERLOADED"],
+    ["OVERLOADED", "PERMISSION_DENIED", "PERMISSION_DENIED"],
+    ["UNAVAILABLE", "OVERLOADED", "UNAVAILABLE"],
+    [undefined, "OVERLOADED", "UNAVAILABLE"],
+    [undefined, "PERMISSION_DENIED", "UNAVAILABLE"],
+  ]) {
+    const { commitTimestamp: cutoff } = await putAll();
+    const codes = [firstCode, laterCode];
+    context.mock.method(db as unknown as { callNode(): Promise<unknown> }, "callNode", async () => {
+      const code = codes.shift();
+      if (codes.length === 0) {
+        context.mock.method(Date, "now", () => Number.MAX_SAFE_INTEGER); // The call's deadline has passed.
+      }
+      return code ? Promise.reject(new TidemarkError(code, "injected")) : { commitTimestamp: "0" };
+    });
+    await assert.rejects(db.write({ rangeDeletes: [span], cutoff, purge: { name: "refused" } }), { code: expectedCode });
+    context.mock.restoreAll();
+  }
 });
 
 test("a scan without a span is refused", async () => {

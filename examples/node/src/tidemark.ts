@@ -199,10 +199,13 @@ export class Tidemark {
         return earlier;
       }
     }
-    return this.sendWrite(batch, deadline);
+    return this.sendWrite(batch, deadline, Boolean(batch.purge?.name && !batch.purge.seal));
   }
 
-  private async sendWrite(batch: Batch, deadline: number): Promise<WriteResponse__Output> {
+  /** A refused call has changed nothing, so a purge that may have claimed its name fails as UNAVAILABLE instead. */
+  private async sendWrite(batch: Batch, deadline: number, hasClaim = false): Promise<WriteResponse__Output> {
+    let mayHoldName = hasClaim;
+    const observeFailure = ({ code }: TidemarkError) => void (mayHoldName ||= Boolean(batch.purge?.name) && code !== "OVERLOADED");
     for (let needsFence = true; ; ) {
       if (needsFence && batch.rangeDeletes?.length && batch.purge?.seal) {
         batch.purge.fence = { token: await this.fetchFenceToken(batch.rangeDeletes, deadline) };
@@ -212,8 +215,12 @@ export class Tidemark {
       const id = { clientId: this.clientId, sequence, timestamp: (BigInt(Date.now()) * 1_000_000n).toString() };
       const request = { ...batch, id, lowestUnansweredSequence };
       try {
-        return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline);
+        return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline, observeFailure);
       } catch (error) {
+        if (error instanceof TidemarkError && (error.code === "OVERLOADED" ? mayHoldName : error.code === "PERMISSION_DENIED" && hasClaim)) {
+          const message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff";
+          throw new TidemarkError("UNAVAILABLE", `${message}: ${error.message}`);
+        }
         if (!(error instanceof TidemarkError) || !["ABORTED", "STALE_FENCE"].includes(error.code) || Date.now() >= deadline) {
           throw error;
         }
@@ -343,7 +350,11 @@ export class Tidemark {
     );
   }
 
-  private async retryCall<Response>(attempt: Attempt<Response>, deadline = Date.now() + CALL_TIMEOUT_MS): Promise<Response> {
+  private async retryCall<Response>(
+    attempt: Attempt<Response>,
+    deadline = Date.now() + CALL_TIMEOUT_MS,
+    observeFailure?: (failure: TidemarkError) => void,
+  ): Promise<Response> {
     const clusterId = await this.findCluster(deadline);
     let mayHaveApplied = false;
     for (let timeoutMs = ATTEMPT_TIMEOUT_MS; ; ) {
@@ -354,6 +365,7 @@ export class Tidemark {
       if (!(outcome instanceof TidemarkError)) {
         return outcome;
       }
+      observeFailure?.(outcome);
       mayHaveApplied ||= outcome.code === "OUTCOME_UNKNOWN";
       if (!RETRYABLE_CODES.has(outcome.code) || Date.now() >= deadline) {
         const holdsForEveryAttempt = ["ABORTED", "STALE_FENCE", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"].includes(outcome.code);
