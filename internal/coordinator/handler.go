@@ -78,6 +78,8 @@ func (coordinator *Coordinator) handleShardRequest(_ identity.NodeID, request *c
 		handler.readState(nil, handler.checkPurgePriority)
 	case request.CheckTombstoneMemory != nil:
 		handler.readState(nil, handler.checkTombstoneMemory)
+	case request.FindTombstoneSequence != 0:
+		handler.readState(new(keyspan.FromKey(request.Key)), handler.findTombstone)
 	case request.CheckDecidedThrough != 0:
 		handler.readState(nil, handler.checkDecided)
 	case request.CheckReceiptsThrough != 0:

@@ -68,7 +68,7 @@ func (named *namedWrite) readName(done func()) {
 		}
 		named.getRow(namePrefix, func(row *pb.Row) {
 			if row == nil {
-				done()
+				named.checkLostRun(done)
 				return
 			}
 			named.service.FindReceipt(string(row.Value), func(receipt *shardpb.Receipt, failure *pb.Error) {
@@ -102,6 +102,8 @@ func (named *namedWrite) replaceClaim(claim *purgepb.Claim, done func()) {
 	}}, func(response *pb.Response) {
 		if response.Error.GetCode() == pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED {
 			named.runAttempt()
+		} else if response.Error != nil && named.write.Purge.ClaimsOnly { // A later attempt's refusal must not hide this one.
+			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "a named purge needs the directory: %s", response.Error.Message))
 		} else if !named.respondIfFailed(convertDirectoryFailure(response.Error)) {
 			named.claim, named.claimVersion = claim, response.Write.CommitTimestamp
 			done()

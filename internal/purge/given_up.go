@@ -1,6 +1,8 @@
 package purge
 
 import (
+	"cmp"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
@@ -83,7 +85,7 @@ func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, re
 
 // isClaimGivenUp reports whether the claim is that of a given-up run, whose result on the home shard proves nothing.
 func (named *namedWrite) isClaimGivenUp() bool {
-	return named.isGivenUp && isSameID(named.claim.Id, named.receipt.Id)
+	return named.isGivenUp && isSameID(named.claim.Id, cmp.Or(named.receipt.GetId(), named.lostID))
 }
 
 // checkRepetition refuses to repeat a given-up run if that could change a shard that has kept it. Only a range delete with

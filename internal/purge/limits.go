@@ -36,43 +36,79 @@ type shardPart struct {
 	spans []*pb.Span
 }
 
+// limitCheck is one call of CheckLimits.
+type limitCheck struct {
+	service *Service
+	spans   []*pb.Span
+	cutoff  hlc.Timestamp
+	// limits are the newest of this node and of those that have measured a shard. A restarted node's may be old while the directory is down.
+	limits *purgepb.Limits
+}
+
 // CheckLimits calls done with INVALID_ARGUMENT if a purge overlaps too many shards or removes too
 // many bytes. It asks the shards' leaders for their uncompressed sizes, and for an estimate of the covered
 // rows only if those exceed the limit. Its time does not depend on the number of rows.
 func (service *Service) CheckLimits(spans []*pb.Span, cutoff hlc.Timestamp, done func(*pb.Error)) {
-	settings := service.settings
-	refuse := func(format string, arguments ...any) {
-		service.stats.RefusedCount++
-		done(newInvalidError(format, arguments...))
-	}
+	check := &limitCheck{service: service, spans: spans, cutoff: cutoff, limits: service.getLimits()}
 	parts := service.divideByShard(spans)
-	switch shardCount := countShards(parts); {
-	case shardCount > int(settings.MaxShardCount):
-		refuse("the purge overlaps %d shards, above the limit of %d; %s", shardCount, settings.MaxShardCount, overrideAdvice)
-		return
-	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
-		done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", service.options.NodeID))
+	if failure := check.checkShardCount(parts); failure != nil {
+		done(failure)
 		return
 	}
-	service.measureParts(parts, cutoff, 0, func(stored *purgepb.MeasureResponse) {
-		if stored.Error != nil || stored.ByteCount <= settings.MaxBytes {
+	// A replica that is behind can measure the rows below an old cutoff, but hides a later split. Only the leaders' routes count.
+	remainingCount := 2
+	finishStep := func(failure *pb.Error) {
+		switch remainingCount--; {
+		case remainingCount < 0:
+		case failure != nil:
+			remainingCount = 0
+			done(failure)
+		case remainingCount == 0:
+			done(check.checkShardCount(service.divideByShard(spans)))
+		}
+	}
+	check.checkSize(parts, finishStep)
+	service.options.Coordinator.RefreshRoutes(spans, finishStep)
+}
+
+func (check *limitCheck) refusePurge(format string, arguments ...any) *pb.Error {
+	check.service.stats.RefusedCount++
+	return newInvalidError(format+"; "+overrideAdvice, arguments...)
+}
+
+func (check *limitCheck) checkShardCount(parts []shardPart) *pb.Error {
+	switch shardCount := countShards(parts); {
+	case shardCount > int(check.limits.MaxShardCount):
+		return check.refusePurge("the purge overlaps %d shards, above the limit of %d", shardCount, check.limits.MaxShardCount)
+	case slices.ContainsFunc(parts, func(part shardPart) bool { return part.route == nil }):
+		return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %d does not know the shards of the purge yet", check.service.options.NodeID)
+	}
+	return nil
+}
+
+func (check *limitCheck) checkSize(parts []shardPart, done func(*pb.Error)) {
+	service := check.service
+	service.measureParts(parts, check.cutoff, 0, func(stored *purgepb.MeasureResponse) {
+		check.limits = selectNewerLimits(check.limits, stored.Limits)
+		maxBytes := check.limits.MaxBytes
+		if stored.Error != nil || stored.ByteCount <= maxBytes {
 			done(stored.Error)
 			return
 		}
 		service.stats.MeasuredCount++
-		service.measureParts(parts, cutoff, settings.MaxBytes, func(covered *purgepb.MeasureResponse) {
+		service.measureParts(parts, check.cutoff, maxBytes, func(covered *purgepb.MeasureResponse) {
 			switch {
-			case covered.ByteCount > settings.MaxBytes:
-				refuse("the purge removes an estimated %d bytes or more, above the limit of %d (%s); %s",
-					covered.ByteCount, settings.MaxBytes, humanize.IBytes(settings.MaxBytes), overrideAdvice)
-			case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= settings.MaxBytes:
+			case covered.ByteCount > maxBytes:
+				done(check.refusePurge("the purge removes an estimated %d bytes or more, above the limit of %d (%s)",
+					covered.ByteCount, maxBytes, humanize.IBytes(maxBytes)))
+			case covered.Error != nil || covered.ByteCount+covered.PreparedByteCount <= maxBytes:
 				done(covered.Error)
 			default: // The verdict depends on the outcome of cross-shard writes.
-				service.options.Coordinator.WaitForPreparedPuts(spans, cutoff, func(_ hlc.Timestamp, failure *pb.Error) {
+				service.options.Coordinator.WaitForPreparedPuts(check.spans, check.cutoff, func(_ hlc.Timestamp, failure *pb.Error) {
 					if failure != nil {
 						done(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "measure the purge: %s", failure.Message))
 					} else {
-						service.CheckLimits(spans, cutoff, done)
+						service.CheckLimits(check.spans, check.cutoff, done)
 					}
 				})
 			}
@@ -119,7 +155,7 @@ func (service *Service) measureParts(parts []shardPart, cutoff hlc.Timestamp, li
 		service.measurePart(request, candidates, func(response *purgepb.MeasureResponse) {
 			total.ByteCount += response.ByteCount
 			total.PreparedByteCount += response.PreparedByteCount
-			total.Error = cmp.Or(response.Error, total.Error)
+			total.Error, total.Limits = cmp.Or(response.Error, total.Error), selectNewerLimits(total.Limits, response.Limits)
 			if remainingCount--; remainingCount == 0 {
 				done(total)
 			}
@@ -162,7 +198,8 @@ func (service *Service) handleMeasure(_ identity.NodeID, request *purgepb.Measur
 			return
 		}
 		if request.LimitBytes == 0 {
-			respond(&purgepb.MeasureResponse{ByteCount: machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)})
+			byteCount := machine.GetTree().GetMaxRawBytes() + sumPreparedPuts(machine, request.Spans, hlc.MaxTimestamp)
+			respond(&purgepb.MeasureResponse{ByteCount: byteCount, Limits: service.getLimits()})
 			return
 		}
 		deadline, preparedBytes := options.Loop.GetMonotonicTime()+estimateTimeout, sumPreparedPuts(machine, request.Spans, cutoff)

@@ -35,6 +35,8 @@ type namedWrite struct {
 	attemptCount  int
 	// expiredID is an expired or committed ID whose receipt, if it had one, was published before the last read of the name.
 	expiredID *pb.RequestId
+	// lostID is likewise the ID in a tombstone of the name.
+	lostID *pb.RequestId
 	nameState
 }
 
@@ -42,14 +44,20 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 	named := &namedWrite{service: service, write: write, name: write.Purge.Name, respond: respond}
 	named.proposed = &purgepb.Claim{
 		Fingerprint: computeClaimFingerprint(write, false), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
-		Id: service.deriveRequestID(write.Id),
 	}
+	named.proposed.Id = named.deriveID(write.Id)
 	named.proposed.ClientId = cmp.Or(write.Id.GetClientId(), named.proposed.Id.ClientId)
 	if write.Cutoff == 0 {
 		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
 			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
 	}
 	return named
+}
+
+func (named *namedWrite) deriveID(id *pb.RequestId) *pb.RequestId {
+	derived := named.service.deriveRequestID(id)
+	derived.Sequence = computeNameSequence(named.name)
+	return derived
 }
 
 func (service *Service) serveNamed(write *pb.WriteRequest, respond store.Responder) {
@@ -298,7 +306,7 @@ func (named *namedWrite) handleResult(result *pb.Response) {
 		// The caller learns of the failure only once the name is free.
 		named.replaceClaim(&purgepb.Claim{}, func() { named.respond(result) })
 	case code == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil:
-		named.proposed.Id = named.service.deriveRequestID(nil)
+		named.proposed.Id = named.deriveID(nil)
 		named.runAttempt()
 	default:
 		named.respond(result)

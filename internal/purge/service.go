@@ -73,6 +73,7 @@ func New(options Options) *Service {
 	service.partialExpiry.service = service
 	service.publisher = publisher{service: service, shards: map[identity.ShardID]*unpublished{}}
 	measureMethod.Handle(options.Endpoint, service.handleMeasure)
+	saveSettingsMethod.Handle(options.Endpoint, service.handleSaveSettings)
 	options.Store.Subscribe(store.Observer{OnLeaderState: service.publisher.observeState, OnLeadershipLost: service.publisher.forgetShard})
 	options.Loop.Post(func() {
 		options.Directory.WatchSetting(settingName, service.observeSettings)

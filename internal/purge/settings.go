@@ -94,9 +94,16 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 	if change.MaxBytes != 0 || change.MaxShardCount != 0 || change.ReceiptRetentionSeconds != 0 {
 		fenced = &directory.Change{Fence: change.Fence, Object: "the purge configuration"}
 	}
+	finish := func(failure *pb.Error) {
+		if settings := service.GetSettings(); failure != nil || change.MaxBytes == 0 && change.MaxShardCount == 0 {
+			done(settings, failure)
+		} else {
+			service.announceSettings(func() { done(settings, nil) })
+		}
+	}
 	service.options.Directory.ChangeSetting(settingName, principal, fenced, update, func(failure *pb.Error) {
 		if failure != nil || change.ReceiptRetentionSeconds == 0 {
-			done(service.GetSettings(), failure)
+			finish(failure)
 			return
 		}
 		service.fenceExpiry(func(failure *pb.Error) {
@@ -104,7 +111,7 @@ func (service *Service) changeLimits(change *pb.ChangePurgeSettingsRequest, prin
 				failure = pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 					"the retention is stored, but an expiry by the previous one may be in progress; repeat the call: %s", failure.Message)
 			}
-			done(service.GetSettings(), failure)
+			finish(failure)
 		})
 	})
 }

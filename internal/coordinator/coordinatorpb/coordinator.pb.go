@@ -71,6 +71,8 @@ type ShardRequest struct {
 	CheckPurgePriority *SealPriority `protobuf:"bytes,44,opt,name=check_purge_priority,json=checkPurgePriority,proto3" json:"check_purge_priority,omitempty"`
 	// Fail if the leader would refuse the range deletes of this write for the memory of their tombstones.
 	CheckTombstoneMemory *tidemarkpb.WriteRequest `protobuf:"bytes,45,opt,name=check_tombstone_memory,json=checkTombstoneMemory,proto3" json:"check_tombstone_memory,omitempty"`
+	// Return the shard's latest tombstone whose request ID has this sequence, once the writes of key are resolved.
+	FindTombstoneSequence uint64 `protobuf:"fixed64,46,opt,name=find_tombstone_sequence,json=findTombstoneSequence,proto3" json:"find_tombstone_sequence,omitempty"`
 	// Report whether a read can return the version of key that this write has stored.
 	HasVersionOf *CommittedWrite `protobuf:"bytes,50,opt,name=has_version_of,json=hasVersionOf,proto3" json:"has_version_of,omitempty"`
 	// The user on whose behalf request is made, if the cluster uses TLS.
@@ -277,6 +279,13 @@ func (x *ShardRequest) GetCheckTombstoneMemory() *tidemarkpb.WriteRequest {
 		return x.CheckTombstoneMemory
 	}
 	return nil
+}
+
+func (x *ShardRequest) GetFindTombstoneSequence() uint64 {
+	if x != nil {
+		return x.FindTombstoneSequence
+	}
+	return 0
 }
 
 func (x *ShardRequest) GetHasVersionOf() *CommittedWrite {
@@ -566,7 +575,9 @@ type ShardResponse struct {
 	VoterReport    *storepb.VoterReport             `protobuf:"bytes,15,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	Seals          []*tidemarkpb.Span               `protobuf:"bytes,20,rep,name=seals,proto3" json:"seals,omitempty"`
 	Versions       *tidemarkpb.ScanVersionsResponse `protobuf:"bytes,21,opt,name=versions,proto3" json:"versions,omitempty"`
-	HasVersion     bool                             `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
+	// For find_tombstone_sequence: the ID, the cutoff and one span.
+	Tombstone  *tidemarkpb.WriteRequest `protobuf:"bytes,22,opt,name=tombstone,proto3" json:"tombstone,omitempty"`
+	HasVersion bool                     `protobuf:"varint,50,opt,name=has_version,json=hasVersion,proto3" json:"has_version,omitempty"`
 	// For a command: the ID of the shard's last recovery, or zero.
 	RecoveryId    uint64 `protobuf:"fixed64,70,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -669,6 +680,13 @@ func (x *ShardResponse) GetSeals() []*tidemarkpb.Span {
 func (x *ShardResponse) GetVersions() *tidemarkpb.ScanVersionsResponse {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *ShardResponse) GetTombstone() *tidemarkpb.WriteRequest {
+	if x != nil {
+		return x.Tombstone
 	}
 	return nil
 }
@@ -903,8 +921,7 @@ var File_internal_coordinator_coordinatorpb_coordinator_proto protoreflect.FileD
 
 const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\xc9\n" +
-	"\n" +
+	"4internal/coordinator/coordinatorpb/coordinator.proto\x12\x17tidemark.coordinator.v1\x1a\x17api/tidemarkpb/kv.proto\x1a\x1bapi/tidemarkpb/purges.proto\x1a\"internal/shard/shardpb/shard.proto\x1a\"internal/store/storepb/store.proto\"\x81\v\n" +
 	"\fShardRequest\x12!\n" +
 	"\fis_directory\x18\x01 \x01(\bR\visDirectory\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x10\n" +
@@ -934,7 +951,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\rscan_versions\x18* \x01(\v2 .tidemark.v1.ScanVersionsRequestR\fscanVersions\x12Q\n" +
 	"\x11set_seal_priority\x18+ \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x0fsetSealPriority\x12W\n" +
 	"\x14check_purge_priority\x18, \x01(\v2%.tidemark.coordinator.v1.SealPriorityR\x12checkPurgePriority\x12O\n" +
-	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x12M\n" +
+	"\x16check_tombstone_memory\x18- \x01(\v2\x19.tidemark.v1.WriteRequestR\x14checkTombstoneMemory\x126\n" +
+	"\x17find_tombstone_sequence\x18. \x01(\x06R\x15findTombstoneSequence\x12M\n" +
 	"\x0ehas_version_of\x182 \x01(\v2'.tidemark.coordinator.v1.CommittedWriteR\fhasVersionOf\x12\x1c\n" +
 	"\tprincipal\x18\x1f \x01(\tR\tprincipal\x124\n" +
 	"\x05relay\x18\x0e \x01(\v2\x1e.tidemark.coordinator.v1.RelayR\x05relay\"U\n" +
@@ -956,7 +974,7 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x05spans\x18\x04 \x03(\v2\x11.tidemark.v1.SpanR\x05spans\"^\n" +
 	"\x05Relay\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12/\n" +
-	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\x94\x04\n" +
+	"\x13timeout_nanoseconds\x18\x02 \x01(\x03R\x12timeoutNanoseconds\"\xcd\x04\n" +
 	"\rShardResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.tidemark.v1.ErrorR\x05error\x12*\n" +
 	"\x06routes\x18\x02 \x03(\v2\x12.tidemark.v1.RouteR\x06routes\x121\n" +
@@ -968,7 +986,8 @@ const file_internal_coordinator_coordinatorpb_coordinator_proto_rawDesc = "" +
 	"\x10skipped_id_count\x18\a \x01(\x04R\x0eskippedIdCount\x12A\n" +
 	"\fvoter_report\x18\x0f \x01(\v2\x1e.tidemark.store.v1.VoterReportR\vvoterReport\x12'\n" +
 	"\x05seals\x18\x14 \x03(\v2\x11.tidemark.v1.SpanR\x05seals\x12=\n" +
-	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x12\x1f\n" +
+	"\bversions\x18\x15 \x01(\v2!.tidemark.v1.ScanVersionsResponseR\bversions\x127\n" +
+	"\ttombstone\x18\x16 \x01(\v2\x19.tidemark.v1.WriteRequestR\ttombstone\x12\x1f\n" +
 	"\vhas_version\x182 \x01(\bR\n" +
 	"hasVersion\x12\x1f\n" +
 	"\vrecovery_id\x18F \x01(\x06R\n" +
@@ -1046,15 +1065,16 @@ var file_internal_coordinator_coordinatorpb_coordinator_proto_depIdxs = []int32{
 	20, // 19: tidemark.coordinator.v1.ShardResponse.voter_report:type_name -> tidemark.store.v1.VoterReport
 	13, // 20: tidemark.coordinator.v1.ShardResponse.seals:type_name -> tidemark.v1.Span
 	21, // 21: tidemark.coordinator.v1.ShardResponse.versions:type_name -> tidemark.v1.ScanVersionsResponse
-	12, // 22: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
-	0,  // 23: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
-	5,  // 24: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
-	18, // 25: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 22: tidemark.coordinator.v1.ShardResponse.tombstone:type_name -> tidemark.v1.WriteRequest
+	12, // 23: tidemark.coordinator.v1.CommittedWrite.id:type_name -> tidemark.v1.RequestId
+	0,  // 24: tidemark.coordinator.v1.VoterRequests.requests:type_name -> tidemark.coordinator.v1.ShardRequest
+	5,  // 25: tidemark.coordinator.v1.VoterResponses.responses:type_name -> tidemark.coordinator.v1.ShardResponse
+	18, // 26: tidemark.coordinator.v1.Probe.route:type_name -> tidemark.v1.Route
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_coordinator_coordinatorpb_coordinator_proto_init() }

@@ -1,0 +1,52 @@
+package purge
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/purge/purgepb"
+)
+
+// An operator's recovery of the directory can give up the claim and the receipt of a purge that its shards keep.
+// The sequence of a named purge's request ID identifies its name, so its tombstones still have its cutoff.
+
+// computeNameSequence returns a value that is above the sequences that clients count.
+func computeNameSequence(name string) uint64 {
+	hash := sha256.Sum256([]byte(name))
+	return binary.LittleEndian.Uint64(hash[:])>>2 | 1<<62
+}
+
+// checkLostRun continues the read of a name that has no receipt. It sets isGivenUp if a run has committed nevertheless, and calls done.
+func (named *namedWrite) checkLostRun(done func()) {
+	coordinator := named.service.options.Coordinator
+	if !coordinator.IsDirectoryRecovered() {
+		done()
+		return
+	}
+	spans := mergeSpans(named.write.RangeDeletes)
+	coordinator.FindTombstone(spans[0].Start, named.proposed.Id.Sequence, func(run *pb.WriteRequest, failure *pb.Error) {
+		containsRun := func(span *pb.Span) bool { return span.GetKeySpan().ContainsSpan(run.RangeDeletes[0].GetKeySpan()) }
+		switch {
+		case named.respondIfFailed(failure):
+		case run == nil || isSameID(run.Id, named.proposed.Id):
+			done()
+		case !isSameID(run.Id, named.lostID): // Its receipt may be on its way.
+			coordinator.WaitForReceipts(func(failure *pb.Error) {
+				if !named.respondIfUnconfirmed(failure) {
+					named.lostID = run.Id
+					named.readName(done)
+				}
+			})
+		case !slices.ContainsFunc(spans, containsRun):
+			named.respondIfFailed(newInvalidError("the purge name %q already belongs to a write with other spans; choose another name", named.name))
+		default:
+			if named.isGivenUp = true; named.claim == nil {
+				named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: run.Cutoff, Id: run.Id}
+			}
+			named.claim.Cutoff = min(named.claim.Cutoff, run.Cutoff)
+			done()
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/knownbug"
+)
+
+// startLostNameScenario moves the data shard to five other nodes than the directory's. giveUp runs operations, and then
+// recovers the directory without them.
+func startLostNameScenario(t *testing.T, history time.Duration) (_ *scenario, gateway *machine, giveUp func(operations func())) {
+	t.Parallel()
+	scenario := startScenario(t, 1, func(parameters *parameters) {
+		parameters.machineCount, parameters.shardCount, parameters.givesUpEntries = 2*founderCount, 1, true
+		parameters.historyDuration, parameters.erasureDeadline = history, history+20*time.Second
+	})
+	founders, others := scenario.machines[:founderCount], scenario.machines[founderCount:]
+	getShard := func() *pb.ShardDescriptor { return others[0].node.Routes.Find(makeKey(1)).Shard }
+	for index, target := range others {
+		scenario.moveReplica(getShard().Id, founders[index].id, target.id)
+		require.True(t, scenario.waitUntil(func() bool { return getShard().FindReplica(founders[index].id) == nil }, time.Minute))
+		scenario.runFor(time.Second)
+	}
+	return scenario, others[0], func(operations func()) {
+		scenario.giveUp(func() { operations(); scenario.runFor(time.Second) }, founders[:2], founders[2:])
+		scenario.runFor(3 * time.Second)
+	}
+}
+
+func TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory(t *testing.T) {
+	scenario, gateway, giveUp := startLostNameScenario(t, time.Hour)
+	var first *pb.WriteResponse
+	giveUp(func() {
+		first = scenario.servePurge(gateway, scenario.makePurge("job", 1))
+		scenario.servePurge(gateway, scenario.makeSealedPurge("sealed", 6))
+		scenario.servePurge(gateway, scenario.makeBatch("batch", 3))
+	})
+	require.Nil(t, scenario.getDirectoryRow(gateway, "purge/claim/job"))
+	require.Nil(t, scenario.serveSealChange(gateway, scenario.newSealRequest(makeKeySpan(6, 7)), true))
+	for _, keyIndex := range []int{1, 4, 6} {
+		scenario.servePut(gateway, keyIndex)
+	}
+	require.ErrorContains(t, scenario.serveWrite(gateway, scenario.makePurge("job", 4)).Error, "other spans")
+	preview, failure := scenario.previewPurge(gateway, makeRerun(scenario, "job", 1))
+	require.Nil(t, failure)
+	require.Equal(t, first.Cutoff, preview.Cutoff)
+	require.Equal(t, first.Cutoff, scenario.servePurge(gateway, makeClaimOnly(scenario.makePurge("job", 1))).Cutoff)
+	rerun := scenario.servePurge(gateway, scenario.makePurge("job", 1))
+	require.Equal(t, first.Cutoff, rerun.Cutoff)
+	require.True(t, scenario.hasRow(gateway, 1))
+	require.Equal(t, rerun.PurgeId, scenario.servePurge(gateway, scenario.makePurge("job", 1)).PurgeId)
+	require.Equal(t, pb.PurgeState_PURGE_STATE_COMMITTED, scenario.getPurgeState(gateway, rerun.PurgeId))
+
+	for _, write := range []*pb.WriteRequest{scenario.makeSealedPurge("sealed", 6), scenario.makeBatch("batch", 3)} {
+		require.ErrorContains(t, scenario.serveWrite(gateway, write).Error, "never applies twice")
+	}
+	require.True(t, scenario.hasRow(gateway, 6))
+
+	// A name that is new after the recovery behaves as usual, also before its receipt is published.
+	fresh := scenario.servePurge(gateway, scenario.makeSealedPurge("new", 4))
+	require.False(t, scenario.hasRow(gateway, 4))
+	require.Equal(t, fresh.PurgeId, scenario.servePurge(gateway, scenario.makeSealedPurge("new", 4)).PurgeId)
+	require.NoError(t, scenario.failure)
+}
+
+func TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped(t *testing.T) {
+	scenario, gateway, giveUp := startLostNameScenario(t, time.Second)
+	giveUp(func() { scenario.servePurge(gateway, scenario.makePurge("job", 1)) })
+	scenario.runFor(time.Minute)
+	scenario.servePut(gateway, 1)
+	scenario.servePurge(gateway, scenario.makePurge("job", 1))
+	assert.True(knownbug.ExpectFailure(t, "recovered-directory-loses-names"), scenario.hasRow(gateway, 1))
+}

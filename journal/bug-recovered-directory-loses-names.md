@@ -1,0 +1,23 @@
+# After a recovery of the directory, a rerun removed newer rows
+
+State: partly fixed
+
+**Found by:** a model that read the code. A scripted simulation then showed it.
+
+**How it showed:** A named purge committed on a shard of other nodes than the directory's. `recover` gave up its claim and its receipt. The rerun found a free name, took a new
+cutoff, and removed the rows written since the first run.
+
+**Cause:** Only the directory knew the name. The shard releases a receipt once the directory has stored it, and a tombstone has no name.
+
+**Fix:** The sequence of a named purge's request ID is now a 62-bit hash of its name, so its tombstones identify it. In a directory that has had a recovery, a name without a receipt is
+looked up among the tombstones of the purge's first shard. If one is found, and no receipt is on its way, the run counts as [given up](bug-recover-named-purge-not-repeated.md):
+it is repeated with its cutoff and gets a receipt, or is refused if it has a seal, puts, point deletes or a precondition.
+
+**What is left:** The rerun is a first run if the tombstones were dropped, which is after `--history` at the earliest, if the lost run had only claimed its name, or if an earlier release ran it.
+In the first two cases nothing about the run remains on any running node, so the cluster is in the state that it would have without it. Keeping each name on its shards for the
+receipt retention would narrow the first case, and needs a second store of names. Refusing every new name after a recovery would stop all named purges.
+
+**Tests:** `TestRerunKeepsItsCutoffAfterARecoveryOfTheDirectory`, and the expected failure `TestRerunKeepsItsCutoffAfterItsNameIsLostAndItsTombstonesAreDropped`.
+
+**Cost:** After a recovery of the directory, each request of a name without a receipt reads one shard, and scans its tombstones. If it finds one, it needs the leader of every shard.
+One more field between nodes; stored data keeps its format.
