@@ -2435,7 +2435,7 @@ type ServiceResponse struct {
 	// Unset if the setting was never written.
 	Setting *Record     `protobuf:"bytes,20,opt,name=setting,proto3" json:"setting,omitempty"`
 	Node    *NodeRecord `protobuf:"bytes,30,opt,name=node,proto3" json:"node,omitempty"`
-	// With node: the sequence of the last record of the change feed when node was read.
+	// With node or erasure_evidence: the sequence of the last record of the change feed when that was read.
 	RecordSequence  uint64           `protobuf:"fixed64,31,opt,name=record_sequence,json=recordSequence,proto3" json:"record_sequence,omitempty"`
 	ErasureEvidence *ErasureEvidence `protobuf:"bytes,9,opt,name=erasure_evidence,json=erasureEvidence,proto3" json:"erasure_evidence,omitempty"`
 	// That of the write that confirmed the response. It is above those of all earlier responses.
@@ -2443,7 +2443,7 @@ type ServiceResponse struct {
 	// An earlier attempt has recorded the change, and whether a later change of its object has followed.
 	IsRepeated   bool `protobuf:"varint,41,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
 	IsSuperseded bool `protobuf:"varint,42,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	// With sequence: the directory shard's epoch.
+	// With sequence or erasure_evidence: the directory shard's epoch.
 	Epoch         uint64 `protobuf:"varint,50,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
