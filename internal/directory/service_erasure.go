@@ -7,6 +7,7 @@ import (
 	"github.com/wilvane/tidemark/internal/directory/directorypb"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
+	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/watermark"
 )
@@ -92,7 +93,7 @@ func (service *service) observeWatermarks(report *directorypb.Report, done func(
 		if edited.RegressedWatermarks != nil {
 			marks = watermark.ComputeMin(marks, edited.RegressedWatermarks.ToMap())
 		}
-		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, marks))
+		edited.IsErased, edited.RegressedWatermarks = false, directorypb.NewWatermarks(raiseWatermarks(watermark.Map{}, service.widenToShards(marks)))
 		edited.RegressionNextNodeId = transaction.getCluster().NextNodeId
 	}, done)
 }
@@ -141,9 +142,10 @@ func (service *service) advanceErasure() {
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
 	}
-	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, result
+	widened := service.widenToShards(result)
+	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, widened
 	previous := service.catalog.getCluster().GetWatermarkMap()
-	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(result) {
+	if result.Base == 0 || len(regressedIDs) == 0 && !previous.IsBelow(widened) {
 		return
 	}
 	service.writeErasure(func(transaction *transaction) {
@@ -152,8 +154,16 @@ func (service *service) advanceErasure() {
 				transaction.endRegression(transaction.editNode(id))
 			}
 		}
-		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, result))
+		transaction.editCluster().SetWatermarkMap(raiseWatermarks(previous, widened))
 	}, func(*directorypb.ServiceResponse) {})
+}
+
+// widenToShards prepares watermarks for storage. The bounds of a lagging table are keys of rows, which may be purged.
+func (service *service) widenToShards(marks watermark.Map) watermark.Map {
+	return marks.Widen(func(span keyspan.Span) keyspan.Span {
+		segments := service.options.Routes.GetSegments(span)
+		return keyspan.Span{Start: segments[0].Span.Start, End: segments[len(segments)-1].Span.End}
+	})
 }
 
 // raiseWatermarks returns previous, raised towards result as far as maxWatermarkBytes permits.

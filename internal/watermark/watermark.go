@@ -82,6 +82,15 @@ func (marks Map) Coarsen() Map {
 	return result
 }
 
+// Widen returns a lower bound of marks in which each lagging span is replaced by its result of widenSpan, which contains it.
+func (marks Map) Widen(widenSpan func(keyspan.Span) keyspan.Span) Map {
+	maps := []Map{{Base: marks.Base}}
+	for _, span := range marks.Lagging {
+		maps = append(maps, Map{Base: marks.Base, Lagging: []Span{{widenSpan(span.Span), span.Timestamp}}})
+	}
+	return ComputeMin(maps...)
+}
+
 // ComputeMin returns each key's lowest watermark in maps.
 func ComputeMin(maps ...Map) Map {
 	switch len(maps) {
