@@ -138,23 +138,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
-| [Disks from when a cluster had one or two nodes serve again after it has grown](bug-former-sole-voter-serves.md) | open |
-| [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | open |
-| [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](bug-full-leader-blocks-scans.md) | open |
-| [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | open |
-| [An import restores the rows of a purge that is resolved below the read threshold](bug-import-late-purge.md) | open |
-| [Two overlapping imports keep each other's purged rows](bug-import-two-runs-restore-purged.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
-| [One tenant's purges block another tenant's purge of over 16 spans](bug-neighbor-blocks-large-purge.md) | open |
-| [One flipped bit keeps a node on a tight disk down](bug-one-bit-refuses-start.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
-| [Purges with a seal starve a removal, which then blocks every creation in its span](bug-removal-starved-by-sealing-purges.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
-| [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
@@ -163,12 +153,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
 | [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
-| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | partly fixed |
+| [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
-| [A full leader hands over although no quorum has space, and latest reads stop](bug-full-disk-handover.md) | partly fixed |
-| [A full leader spends the space for its next start, and then cannot start](bug-full-leader-cannot-restart.md) | partly fixed |
+| [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | partly fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
-| [Rows survived a purge during their import](bug-import-concurrent-purge.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | partly fixed |
@@ -177,7 +165,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A latest scan has the later of two puts and lacks the earlier](bug-known-scan-order.md) | partly fixed |
 | [Range tombstones take a node far beyond its memory](bug-known-tombstone-memory.md) | partly fixed |
 | [Three restored disks went unnoticed](bug-old-backup-undetected.md) | partly fixed |
+| [The old limits of purges applied after a crash](bug-old-limits-after-crash.md) | partly fixed |
 | [A forked Python process cannot use a client](bug-python-fork-unusable.md) | partly fixed |
+| [After a recovery of the directory, a rerun removed newer rows](bug-recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | partly fixed |
@@ -185,6 +175,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
+| [Rows survived a purge during their import](bug-import-concurrent-purge.md) | unfixable |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
 | [Reads of a healthy shard fail while the home shard of a write across both has no quorum](bug-known-blocked-reads.md) | unfixable |
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
@@ -205,6 +196,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A hold or administration call took effect after its caller's revocation](bug-call-after-revocation.md) | fixed |
 | [Close did not end calls on holds, seals and receipts](bug-calls-after-close.md) | fixed |
 | [Reads that reached their deadline leaked the response budget](bug-cancelled-read-leak.md) | fixed |
+| [A purge without a fence took effect after its half-closed stream was cancelled](bug-cancelled-stream-purge.md) | fixed |
 | [The default `--memory` ignored `memory.high`](bug-cgroup-memory-high.md) | fixed |
 | [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
 | [A node that returned after a recovery stopped at the next split](bug-child-overlaps-widening-parent.md) | fixed |
@@ -232,15 +224,19 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A refused change of seals or holds had been applied](bug-denied-seal-applied.md) | fixed |
 | [A destroyed node's report is forgotten if its replacement joined earlier](bug-destroyed-disk-forgotten.md) | fixed |
 | [A node forgot that it was declared destroyed](bug-destroyed-state-unsaved.md) | fixed |
+| [Declaring a disk destroyed ended the alert for its missing replicas](bug-destroyed-voter-metric.md) | fixed |
+| [A destroyed node stayed a voter of a small cluster for good](bug-destroyed-voter-remains.md) | fixed |
 | [A volume that was detached from a running node cost it its log](bug-detached-volume-erases-log.md) | fixed |
 | [A direct read ignored replica_node_id](bug-direct-replica-ignored.md) | fixed |
 | [`node drain` and `status` count a voter whose disk takes no log entries](bug-drain-counts-full-disk.md) | fixed |
 | [Readiness and drains counted a missing replica as healthy](bug-drain-missing-replica.md) | fixed |
+| [A snapshot from before a recovery replaced a kept log](bug-earlier-epoch-replaces-kept-log.md) | fixed |
 | [An empty `value_hex` replaced a line's value by nothing](bug-empty-hex-drops-value.md) | fixed |
 | [One start with an unmounted volume erased the log](bug-empty-tables-erases-log.md) | fixed |
 | [A node with two empty volumes recorded no loss](bug-empty-volumes-undetected.md) | fixed |
 | [One kill in the election that raises an epoch left nodes unready, or a shard unavailable](bug-epoch-election-kill.md) | fixed |
 | [One wrong clock let an earlier recovery replace a later one](bug-epoch-wrong-clock.md) | fixed |
+| [A neighbor's hold copied the keys of purged rows into the directory](bug-erased-key-in-directory.md) | fixed |
 | [A lookup that overlapped a receipt's expiry reported a later time of erasure](bug-erased-time-at-expiry.md) | fixed |
 | [The time of erasure ignores a restored disk](bug-erased-timestamp-restored.md) | fixed |
 | [A damaged table removes the erasure lag, and ends its alert](bug-erasure-alert-absent.md) | fixed |
@@ -259,8 +255,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [The simulation expected a former sole voter to start on an old disk by itself](bug-former-sole-voter-restored.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
+| [A full leader hands over although no quorum has space, and latest reads stop](bug-full-disk-handover.md) | fixed |
 | [A node could not start if its manifest was larger than its free space](bug-full-disk-manifest-restart.md) | fixed |
 | [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
+| [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](bug-full-leader-blocks-scans.md) | fixed |
+| [A full leader spends the space for its next start, and then cannot start](bug-full-leader-cannot-restart.md) | fixed |
 | [A voter that a given-up move had erased was not rebuilt](bug-given-up-move-erased-voter.md) | fixed |
 | [A catalog of a given-up history refused a voter of the recovered shard](bug-given-up-removal-trusted.md) | fixed |
 | [Tokens that a recovery gave up refused later drains and transfers](bug-given-up-tokens.md) | fixed |
@@ -286,6 +285,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |
+| [An import restored the rows of a purge that was resolved below the read threshold](bug-import-late-purge.md) | fixed |
 | [An import that failed in an outage left purged rows](bug-import-outage-keeps-purged.md) | fixed |
 | [Undoing an import's write deleted a live row](bug-import-overwrite-deletes-live.md) | fixed |
 | [An import counted undone rows of a repeated key as imported](bug-import-repeated-key-count.md) | fixed |
@@ -294,12 +294,15 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [An import offered to skip rows that it had removed](bug-import-resume-drops-rows.md) | fixed |
 | [An import offered to skip rows that a seal had refused](bug-import-skip-rows-hides-sealed.md) | fixed |
 | [One sealed tenant stopped an import](bug-import-stops-at-seal.md) | fixed |
+| [Two overlapping imports kept each other's purged rows](bug-import-two-runs-restore-purged.md) | fixed |
 | [A seal or a short history stopped an import's undo](bug-import-undo-stops-at-seal.md) | fixed |
 | [The undo's own writes could time out unnoticed](bug-import-undo-unknown-outcome.md) | fixed |
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
 | [One crash right after `init` stopped the new cluster](bug-init-one-founder.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
+| [One shard's snapshot removed the kept files of all shards](bug-kept-files-removed-for-another-shard.md) | fixed |
+| [A large log truncated the kept log of a corrupt replica](bug-kept-log-truncated-for-size.md) | fixed |
 | [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | fixed |
 | [A paused node that resumed after its copy had served lost a write](bug-known-duplicate-directory.md) | fixed |
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
@@ -313,6 +316,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A search of purges read far more receipts than its page holds](bug-list-purges-memory.md) | fixed |
 | [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
 | [A local cluster that had used `--recovery-timeout` could not start](bug-local-upgrade-stored-setting.md) | fixed |
+| [An old manifest with an earlier replica dropped the newer log, and recorded no loss](bug-manifest-earlier-replica.md) | fixed |
 | [Two wrong clocks moved the timestamps ahead for good](bug-minority-clocks.md) | fixed |
 | [Without the directory, a restarted voter refused the child of a split that it had missed](bug-missed-child-directory.md) | fixed |
 | [A three-node cluster with one node down stops serving when a second restarts](bug-missing-clock-reference.md) | fixed |
@@ -320,6 +324,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A move stops a shard whose leader's tables volume is stalled](bug-move-on-stalled-tables.md) | fixed |
 | [The Go client lost a shard whose replicas had all moved](bug-moved-shard-route.md) | fixed |
 | [The rerun of a named batch was refused after a tie](bug-named-rerun-tie.md) | fixed |
+| [One tenant's purges block another tenant's purge of over 16 spans](bug-neighbor-blocks-large-purge.md) | fixed |
 | [Nodes did not find each other after every address changed](bug-new-addresses-start-order.md) | fixed |
 | [A receipt said `erased` while a running node that had joined between two recoveries held the rows](bug-node-between-recoveries.md) | fixed |
 | [The Node.js example sent a purge with a seal without a fence](bug-node-example-unfenced-seal.md) | fixed |
@@ -329,8 +334,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Node.js example wrote to another cluster](bug-node-other-cluster.md) | fixed |
 | [The Node.js example decoded string keys as base64](bug-node-string-bounds.md) | fixed |
 | [A former leader of the directory expired names by an old retention](bug-old-retention-expires-names.md) | fixed |
+| [One flipped bit kept a node on a tight disk down](bug-one-bit-refuses-start.md) | fixed |
 | [A limit of 1,024 open files ends the cluster](bug-open-file-limit.md) | fixed |
 | [Overdue log segments are released one at a time](bug-overdue-segments-released-singly.md) | fixed |
+| [A named purge that failed as overloaded kept its name's cutoff](bug-overloaded-purge-keeps-name.md) | fixed |
 | [An abandoned transfer logs an entry that no follower can receive](bug-oversized-log-entry.md) | fixed |
 | [A deposed leader kept an overwritten Rejoin](bug-overwritten-rejoin-retained.md) | fixed |
 | [Connections without a certificate made a TLS node exit](bug-peer-prefix-descriptors.md) | fixed |
@@ -346,6 +353,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A Python purge of many spans got a late cutoff](bug-python-late-cutoff.md) | fixed |
 | [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
+| [A receipt omitted the hold that delayed it](bug-receipt-omits-hold.md) | fixed |
 | [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](bug-recover-named-purge-not-repeated.md) | fixed |
 | [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](bug-recover-replica-diverges.md) | fixed |
 | [A returning replica overwrote a recovered shard with its snapshot](bug-recover-snapshot-overwrite.md) | fixed |
@@ -355,8 +363,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A refused purge kept its name and cutoff](bug-refused-name-claim.md) | fixed |
 | [A refused purge had sealed its spans](bug-refused-purge-seals.md) | fixed |
 | [After a restart, the rows of a released hold stayed readable past their deadline](bug-release-after-restart.md) | fixed |
+| [Purges with a seal starve a removal, which then blocks every creation in its span](bug-removal-starved-by-sealing-purges.md) | fixed |
+| [Two full or stopped nodes leave a shard unrepaired beside a free node](bug-repair-blocked-by-copysets.md) | fixed |
 | [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | fixed |
 | [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
+| [The replacement of a conflicting recovery was lost if every node restarted](bug-replacement-lost-at-restart.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
 | [The rerun of a named purge with an unknown outcome took a later cutoff](bug-rerun-later-cutoff.md) | fixed |
 | [A restart between the snapshots of a parent and its child made the child Unproven](bug-restart-between-split-snapshots.md) | fixed |
@@ -367,6 +378,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
 | [A repeated `role delete` reported a missing role that a node could still honor](bug-role-delete-repeat.md) | fixed |
 | [An escaped path skipped the role check, and monitors could list nodes](bug-role-level-mismatch.md) | fixed |
+| [`role list` printed old roles without a warning](bug-role-list-unconfirmed.md) | fixed |
 | [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
@@ -375,6 +387,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The clients accepted a server that was no node](bug-server-name-unchecked.md) | fixed |
 | [A node on a tight disk ignored the log that it had set aside](bug-set-aside-no-room.md) | fixed |
 | [Erasure waited while several links were cut and no voter reached all replicas](bug-several-cut-links.md) | fixed |
+| [A purge passed `--max-shards` on a node that had missed a split](bug-shard-limit-old-routes.md) | fixed |
 | [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | fixed |
@@ -382,10 +395,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
 | [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | fixed |
+| [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | fixed |
 | [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
 | [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
 | [`recover` succeeded although no node had the directory](bug-sole-node-directory-table.md) | fixed |
 | [The only copy of a shard was deleted for a corrupt manifest](bug-sole-node-manifest.md) | fixed |
+| [One wrong clock, on a node without replicas, made `--written-before` remove younger rows](bug-spare-node-clock.md) | fixed |
 | [A process crash just after a split's manifest record made the child Unproven](bug-split-crash-unproven.md) | fixed |
 | [A file of split keys with spaces was refused](bug-split-keys-trailing-space.md) | fixed |
 | [A shard that splits while its leader's tables volume is stalled stays down](bug-split-on-stalled-tables.md) | fixed |
@@ -416,6 +431,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The usage of a span with 200 versions was not exact](bug-usage-inexact-estimate.md) | fixed |
 | [An estimate that found a corrupt block started no rebuild](bug-usage-unreported-corruption.md) | fixed |
 | [`verify` stopped a node that could not open a table](bug-verify-open-error-exit.md) | fixed |
+| [`verify` passed on corrupt tables whose blocks were in the cache](bug-verify-reads-cache.md) | fixed |
 | [Abandoned version scans blocked all purges for minutes](bug-version-scan-backlog.md) | fixed |
 | [A put that waited for a purge with a seal was logged at each retry](bug-waiting-put-logged-again.md) | fixed |
 | [Nested holds stop the cluster's watermark](bug-watermark-limit-stall.md) | fixed |
@@ -424,4 +440,5 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A decommission while its zone's other nodes restart puts three voters in one zone](bug-zone-majority-placement.md) | fixed |
 | [The Go client's bypass of a former leader never expires](bug-client-old-bypass.md) | refuted |
 | [An edit between a purge's cutoff and its commit survives the purge](bug-edit-survives-purge.md) | refuted |
+| [An import keeps the rows of a purge whose cutoff precedes the export](bug-import-early-cutoff-survives.md) | refuted |
 | [A returned cutoff is refused as in the future after an outage and a backward step of the clocks](bug-returned-cutoff-refused.md) | refuted |
