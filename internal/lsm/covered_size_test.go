@@ -115,3 +115,21 @@ func TestSizeCountsLargeRowsAmongManySmallOnesInAWriteBuffer(t *testing.T) {
 	require.Equal(t, shard.countCoveredBytes(2, files), shard.estimateCoveredBytes(2, 1<<30, files))
 	require.InEpsilon(t, shard.countCoveredBytes(2, keyspan.Span{}), shard.estimateCoveredBytes(2, 1<<30, keyspan.Span{}), 0.02)
 }
+
+func TestSizeAndUsageCountLargeCompressibleRowsInATable(t *testing.T) {
+	const rowCount, rowsPerLargeRow = 100_000, 19_001
+	shard, random, smallValue := newFixture(t), rand.NewChaCha8([32]byte{}), make([]byte, 20)
+	for row := range rowCount {
+		value := smallValue
+		if _, _ = random.Read(value); row%rowsPerLargeRow == rowsPerLargeRow-1 {
+			value = make([]byte, 4_000_000)
+		}
+		shard.Put(fmt.Appendf(nil, "a/%07d", row), value, 1, tombstone.RequestID{})
+	}
+	shard.publishCheckpoint(0)
+	for range 2 { // The compaction copies whole blocks.
+		require.Greater(t, shard.estimateCoveredBytes(1, 20_000_000, keyspan.Span{}), uint64(20_000_000))
+		shard.checkUsage("compressible", "", "")
+		shard.compactTables()
+	}
+}

@@ -43,6 +43,7 @@ func (writer *Writer) AddBlock(whole WholeBlock) error {
 	cursor := whole.cursor
 	stored := cursor.dataReader.getStoredBlock(cursor.bulkHandle)
 	writer.unindexed.handle = writer.storeEncodedBlock(stored[:len(stored)-checksumBytes])
+	writer.unindexed.largeBytes = countLargeBytes(len(cursor.leaf.data))
 	cursor.leaf.low = cursor.leaf.high
 	return writer.err
 }

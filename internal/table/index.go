@@ -9,13 +9,17 @@ import (
 	"github.com/wilvane/tidemark/internal/hlc"
 )
 
-// The index blocks of a table are packed and adjacent, so that they stay in memory in that form, at about 16 bytes
+// The index blocks of a table are packed and adjacent, so that they stay in memory in that form, at about 17 bytes
 // per data block. The block cache holds those that are in use unpacked. See journal/table-index.md.
 const (
 	// An index block ends at indexBlockBytes of unpacked records, if it has minIndexRecordCount.
 	indexBlockBytes     = 4 << 10
 	minIndexRecordCount = 16
-	maxIndexBlockBytes  = minIndexRecordCount * (recordHeaderBytes + MaxKeyBytes + blockHandleBytes)
+	maxIndexBlockBytes  = minIndexRecordCount * (recordHeaderBytes + MaxKeyBytes + blockHandleBytes + largeBytesFieldBytes)
+	// largeBytesFieldBytes is below the length of any filter, which is at that position in format version 1.
+	largeBytesFieldBytes = 6
+	// packedFieldCount is the number of varints in a packed record. Format version 2 lacks the last.
+	packedFieldCount = 6
 	// indexChunkBytes is the unit in which the packed index is read and cached.
 	indexChunkBytes = 32 << 10
 )
@@ -28,6 +32,23 @@ type childReference struct {
 	key          []byte
 	maxTimestamp hlc.Timestamp
 	handle       blockHandle
+	// largeBytes is the decoded length of the large data blocks under the child.
+	largeBytes int64
+}
+
+// getValueBytes returns the length of the unpacked record's value.
+func (reference *childReference) getValueBytes() int {
+	if reference.largeBytes == 0 {
+		return blockHandleBytes
+	}
+	return blockHandleBytes + largeBytesFieldBytes
+}
+
+// getLargeBytes returns childReference.largeBytes of a record, from format version 3 on.
+func (current *block) getLargeBytes(index int) int64 {
+	var field [8]byte
+	copy(field[:largeBytesFieldBytes], current.getValue(index)[blockHandleBytes:])
+	return int64(binary.LittleEndian.Uint64(field[:]))
 }
 
 // shortenSeparator returns a short key in [lastKey, nextKey), or lastKey if both are equal. It overwrites lastKey.
@@ -49,6 +70,7 @@ type packedBlock struct {
 	recordCount, unpackedBytes int
 	last                       childReference
 	maxTimestamp               hlc.Timestamp
+	largeBytes                 int64
 }
 
 // indexLevel builds the index blocks of one level.
@@ -61,17 +83,18 @@ func (level *indexLevel) addReference(added childReference) {
 	packed := &(*level)[len(*level)-1]
 	last := &packed.last
 	sharedLength := GetCommonPrefixLength(last.key, added.key)
-	for _, field := range [...]int64{
+	for _, field := range [packedFieldCount]int64{
 		int64(sharedLength), int64(len(added.key) - sharedLength), int64(added.maxTimestamp - last.maxTimestamp),
-		added.handle.offset - last.handle.getEnd(), added.handle.length,
+		added.handle.offset - last.handle.getEnd(), added.handle.length, added.largeBytes,
 	} {
 		packed.records = binary.AppendVarint(packed.records, field)
 	}
 	packed.records = append(packed.records, added.key[sharedLength:]...)
 	packed.recordCount++
-	packed.unpackedBytes += recordHeaderBytes + len(added.key) + blockHandleBytes
+	packed.unpackedBytes += recordHeaderBytes + len(added.key) + added.getValueBytes()
+	packed.largeBytes += added.largeBytes
 	packed.maxTimestamp = max(packed.maxTimestamp, added.maxTimestamp)
-	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle}
+	*last = childReference{append(last.key[:0], added.key...), added.maxTimestamp, added.handle, added.largeBytes}
 }
 
 func (packed *packedBlock) isFull() bool {
@@ -83,8 +106,8 @@ func (packed *packedBlock) appendTo(destination []byte) []byte {
 	return append(append(binary.AppendVarint(destination, int64(packed.unpackedBytes)), packed.records...), encodingPackedIndex)
 }
 
-// unpackIndex returns the records of a packed index block, in destination if they fit.
-func unpackIndex(destination, payload []byte) ([]byte, error) {
+// unpackIndex returns the records of a packed index block, in destination if they fit. Each has fieldCount varints.
+func unpackIndex(destination, payload []byte, fieldCount int) ([]byte, error) {
 	unpackedBytes, length := binary.Varint(payload)
 	if length <= 0 || uint64(unpackedBytes) > maxIndexBlockBytes {
 		return nil, errInvalidPackedIndex
@@ -92,8 +115,8 @@ func unpackIndex(destination, payload []byte) ([]byte, error) {
 	destination = slices.Grow(destination[:0], int(unpackedBytes))
 	var last childReference
 	for payload = payload[length:]; len(payload) > 0; {
-		var fields [5]int64
-		for index := range fields {
+		var fields [packedFieldCount]int64
+		for index := range fieldCount {
 			if fields[index], length = binary.Varint(payload); length <= 0 {
 				return nil, errInvalidPackedIndex
 			}
@@ -105,12 +128,16 @@ func unpackIndex(destination, payload []byte) ([]byte, error) {
 			return nil, errInvalidPackedIndex
 		}
 		last.maxTimestamp += hlc.Timestamp(fields[2])
-		last.handle = blockHandle{last.handle.getEnd() + fields[3], fields[4]}
-		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, blockHandleBytes)
+		last.handle, last.largeBytes = blockHandle{last.handle.getEnd() + fields[3], fields[4]}, fields[5]
+		destination = appendRecordHeader(destination, last.maxTimestamp, int(sharedLength+suffixLength), 0, last.getValueBytes())
 		keyOffset := len(destination)
 		destination = append(append(destination, last.key[:sharedLength]...), payload[:suffixLength]...)
 		last.key, payload = destination[keyOffset:], payload[suffixLength:]
-		destination = last.handle.appendTo(destination)
+		if destination = last.handle.appendTo(destination); last.largeBytes != 0 {
+			var field [8]byte
+			binary.LittleEndian.PutUint64(field[:], uint64(last.largeBytes))
+			destination = append(destination, field[:largeBytesFieldBytes]...)
+		}
 	}
 	return destination, nil
 }

@@ -78,12 +78,12 @@ func TestScansDoNotEvictTheIndex(t *testing.T) {
 
 func FuzzUnpackIndex(f *testing.F) {
 	var level indexLevel
-	level.addReference(childReference{[]byte("key1"), 7, blockHandle{0, 100}})
-	level.addReference(childReference{[]byte("key2"), 5, blockHandle{120, 100}})
+	level.addReference(childReference{[]byte("key1"), 7, blockHandle{0, 100}, 0})
+	level.addReference(childReference{[]byte("key2"), 5, blockHandle{120, 100}, 9000})
 	encoded := level[0].appendTo(nil)
 	f.Add(encoded[:len(encoded)-1])
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if records, err := unpackIndex(nil, payload); err == nil && len(records) > 0 {
+		if records, err := unpackIndex(nil, payload, packedFieldCount); err == nil && len(records) > 0 {
 			require.NoError(t, (&block{data: records}).findOffsets(nil, true))
 		}
 	})

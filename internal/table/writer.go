@@ -116,6 +116,7 @@ func (writer *Writer) observeEntry(entry *Entry) {
 
 func (writer *Writer) finishDataBlock() {
 	if len(writer.records) > 0 {
+		writer.unindexed.largeBytes = countLargeBytes(len(writer.records))
 		writer.unindexed.handle, writer.records = writer.storeBlock(writer.records), writer.records[:0]
 	}
 }
@@ -208,7 +209,7 @@ func (writer *Writer) storeIndex() (end footer) {
 		for _, packed := range level {
 			encoded = packed.appendTo(encoded[:0])
 			end.root = writer.storeEncodedBlock(encoded)
-			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root})
+			parents.addReference(childReference{packed.last.key, packed.maxTimestamp, end.root, packed.largeBytes})
 		}
 		if end.height++; len(level) == 1 {
 			end.indexBytes = end.root.offset - startOffset
