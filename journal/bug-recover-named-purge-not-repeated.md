@@ -9,8 +9,8 @@ kept its receipt. The rerun that the runbook asks for answered "Already run", `p
 
 **Cause:** Nothing compared a receipt with the recoveries of its shards.
 
-**Fix:** A recovery records in the shard's lineage the timestamp through which it has kept every purge: the end of the kept log, or a prepared range delete
-before that, whose `Resolve` may be lost. A receipt records the last recovery of each of its shards, because a given-up timestamp can be above those
+**Fix:** A recovery records in the shard's lineage the timestamp through which it has kept every purge: the end of the kept log, [except for](bug-kept-purges-given-up.md) the prepared range
+deletes, whose `Resolve` may be lost. A receipt records the last recovery of each of its shards, because a given-up timestamp can be above those
 of the new history. A purge above the kept timestamp of a later recovery has the final state `given_up`, and waits for its erasure fail. A rerun of its name reads
 each shard's descriptor from its leader, and repeats the purge with the first cutoff and a new receipt. The expiry of the old receipt leaves that name alone.
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wilvane/tidemark/internal/identity"
 )
 
@@ -69,10 +71,8 @@ func (descriptor *ShardDescriptor) MergeReplacements(replacements []*ShardRecove
 		index := slices.IndexFunc(lineage, replacement.IsSame)
 		for _, epoch := range replacement.ReplacedEpochs {
 			if index >= 0 && !slices.Contains(lineage[index].ReplacedEpochs, epoch) {
-				own := lineage[index]
-				lineage[index] = &ShardRecovery{
-					Epoch: own.Epoch, ShardStart: own.ShardStart, KeptThrough: own.KeptThrough, ReplacedEpochs: append(slices.Clip(own.ReplacedEpochs), epoch),
-				}
+				lineage[index] = proto.CloneOf(lineage[index])
+				lineage[index].ReplacedEpochs = append(lineage[index].ReplacedEpochs, epoch)
 				isChanged = true
 			}
 		}

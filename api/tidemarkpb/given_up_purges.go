@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 )
 
 // computeID returns a number that is not zero, and equal for two recoveries if IsSame holds.
@@ -31,11 +32,12 @@ func AddRecoveryID(ids []uint64, id uint64) []uint64 {
 // MayHaveGivenUp reports whether the shard overlaps purge, and one of its recoveries after the commit is not known to have kept it.
 // The purge's recovery IDs say which came after it: a given-up timestamp can be above those of the recovered history.
 func (descriptor *ShardDescriptor) MayHaveGivenUp(purge *Purge) bool {
+	_, idSuffix, _ := strings.Cut(purge.Id, "-")
 	for _, recovery := range slices.Backward(descriptor.GetLineage()) {
 		if len(purge.RecoveryIds) > 0 && slices.Contains(purge.RecoveryIds, recovery.computeID()) {
 			break
 		}
-		if recovery.KeptThrough != 0 && purge.CommitTimestamp > recovery.KeptThrough {
+		if recovery.KeptThrough != 0 && purge.CommitTimestamp > recovery.KeptThrough || slices.Contains(recovery.UnresolvedPurges, idSuffix) {
 			return slices.ContainsFunc(purge.Spans, func(span *Span) bool { return span.GetKeySpan().Overlaps(descriptor.GetKeySpan()) })
 		}
 	}

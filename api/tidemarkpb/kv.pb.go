@@ -2394,10 +2394,13 @@ type ShardRecovery struct {
 	ShardStart []byte `protobuf:"bytes,2,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
 	// The epochs of conflicting recoveries of that shard, whose histories this one has replaced.
 	ReplacedEpochs []uint64 `protobuf:"varint,3,rep,packed,name=replaced_epochs,json=replacedEpochs,proto3" json:"replaced_epochs,omitempty"`
-	// The recovery has kept every purge of the shard with a commit timestamp at or below this one. Zero if an earlier release logged it.
-	KeptThrough   uint64 `protobuf:"fixed64,4,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The recovery has kept every purge of the shard with a commit timestamp at or below this one, except for unresolved_purges.
+	// Zero if an earlier release logged it.
+	KeptThrough uint64 `protobuf:"fixed64,4,opt,name=kept_through,json=keptThrough,proto3" json:"kept_through,omitempty"`
+	// The purges that were only prepared in the kept log: of each ID, the part after the hyphen.
+	UnresolvedPurges []string `protobuf:"bytes,5,rep,name=unresolved_purges,json=unresolvedPurges,proto3" json:"unresolved_purges,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardRecovery) Reset() {
@@ -2456,6 +2459,13 @@ func (x *ShardRecovery) GetKeptThrough() uint64 {
 		return x.KeptThrough
 	}
 	return 0
+}
+
+func (x *ShardRecovery) GetUnresolvedPurges() []string {
+	if x != nil {
+		return x.UnresolvedPurges
+	}
+	return nil
 }
 
 type Route struct {
@@ -2880,13 +2890,14 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1e.tidemark.v1.ReplicaDescriptorR\breplicas\x122\n" +
 	"\x15next_replica_sequence\x18\x06 \x01(\rR\x13nextReplicaSequence\x124\n" +
 	"\alineage\x18\a \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\alineage\x12$\n" +
-	"\x0ehold_parent_id\x18\b \x01(\x04R\fholdParentId\"\x92\x01\n" +
+	"\x0ehold_parent_id\x18\b \x01(\x04R\fholdParentId\"\xbf\x01\n" +
 	"\rShardRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_start\x18\x02 \x01(\fR\n" +
 	"shardStart\x12'\n" +
 	"\x0freplaced_epochs\x18\x03 \x03(\x04R\x0ereplacedEpochs\x12!\n" +
-	"\fkept_through\x18\x04 \x01(\x06R\vkeptThrough\"u\n" +
+	"\fkept_through\x18\x04 \x01(\x06R\vkeptThrough\x12+\n" +
+	"\x11unresolved_purges\x18\x05 \x03(\tR\x10unresolvedPurges\"u\n" +
 	"\x05Route\x122\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1c.tidemark.v1.ShardDescriptorR\x05shard\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12\x12\n" +

@@ -4,8 +4,10 @@ import (
 	"cmp"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/purge/purgepb"
+	"github.com/wilvane/tidemark/internal/shard/shardpb"
 )
 
 // An operator's recovery of a data shard can give up a purge whose receipt the directory keeps.
@@ -43,7 +45,7 @@ func (named *namedWrite) checkReceipt(done func()) {
 		if named.respondIfUnconfirmed(failure) {
 			return
 		}
-		purge := &pb.Purge{Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp, RecoveryIds: receipt.RecoveryIds}
+		purge := &pb.Purge{Id: receipt.GetPurgeID(), Spans: receipt.Spans, CommitTimestamp: receipt.CommitTimestamp, RecoveryIds: receipt.RecoveryIds}
 		named.isGivenUp = named.service.listRecoveredShards().findGivingUp(purge) != nil
 		if named.isGivenUp && named.claim == nil {
 			named.claim = &purgepb.Claim{Fingerprint: named.proposed.Fingerprint, Cutoff: receipt.Cutoff, Id: receipt.Id}
@@ -62,7 +64,8 @@ func (named *namedWrite) respondIfUnconfirmed(failure *pb.Error) bool {
 // says which recoveries precede the commit, so it then calls readAgain once that must be published, and repeatRun if it is lost.
 func (named *namedWrite) answerFromClaim(result *pb.WriteResponse, readAgain, repeatRun func()) {
 	coordinator, id := named.service.options.Coordinator, named.claim.Id
-	purge := &pb.Purge{Spans: mergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
+	purgeID := shardpb.MakePurgeID(shardpb.ConvertRequestID(id), hlc.Timestamp(result.CommitTimestamp))
+	purge := &pb.Purge{Id: purgeID, Spans: mergeSpans(named.write.RangeDeletes), CommitTimestamp: result.CommitTimestamp}
 	coordinator.RefreshRoutes(purge.Spans, func(failure *pb.Error) {
 		switch {
 		case named.respondIfUnconfirmed(failure):

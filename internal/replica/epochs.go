@@ -73,6 +73,7 @@ func (replica *Replica) getRecoveryTerm(highestTerm, random uint64) uint64 {
 // setEpochStart makes command, which the leader logs next, the first entry of epoch.
 func (replica *Replica) setEpochStart(command *shardpb.Rejoin, epoch identity.Epoch) {
 	command.Epoch, command.PreviousTerm, command.IsFirstEntry = uint64(epoch), replica.raft.GetLastTerm(), true
+	command.ListsUnresolvedPurges = true
 }
 
 // checkEpoch reports whether message is of the replica's history, and otherwise handles it.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"strings"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -11,6 +12,9 @@ import (
 
 // skippedSequenceCount exceeds the number of replicas that the entries given up by one recovery can have added.
 const skippedSequenceCount = 1 << 16
+
+// maxUnresolvedPurgeCount bounds what one recovery adds to each route of the shard.
+const maxUnresolvedPurgeCount = 64
 
 // beginEpoch skips the generations and the replica IDs that the entries given up by a recovery may have used.
 // previous is the highest timestamp of the entries that it keeps.
@@ -24,7 +28,7 @@ func (state *State) beginEpoch(rejoin *shardpb.Rejoin, previous, timestamp hlc.T
 	state.Descriptor = descriptor
 	firstIndex := state.AppliedIndex
 	if rejoin.IsFirstEntry {
-		recovery.KeptThrough = state.findKeptTimestamp(previous)
+		state.recordKeptPurges(recovery, previous, rejoin.ListsUnresolvedPurges)
 	} else {
 		firstIndex--
 	}
@@ -33,16 +37,20 @@ func (state *State) beginEpoch(rejoin *shardpb.Rejoin, previous, timestamp hlc.T
 	})
 }
 
-// findKeptTimestamp returns ShardRecovery.kept_through for a log that ends at previous. The Resolve of a
-// prepared purge may be among the given-up entries, and its home shard would then not send it again.
-func (state *State) findKeptTimestamp(previous hlc.Timestamp) uint64 {
-	kept := max(uint64(previous), 1)
+// recordKeptPurges describes in recovery a log that ends at previous. The Resolve of a prepared purge may be among
+// the given-up entries, and its home shard would then not send it again. One that is not listed lowers KeptThrough.
+func (state *State) recordKeptPurges(recovery *pb.ShardRecovery, previous hlc.Timestamp, listsPurges bool) {
+	recovery.KeptThrough = max(uint64(previous), 1)
 	for _, prepared := range state.Prepared {
-		if len(prepared.Part.RangeDeletes) > 0 {
-			kept = min(kept, prepared.Timestamp)
+		switch {
+		case len(prepared.Part.RangeDeletes) == 0:
+		case listsPurges && len(recovery.UnresolvedPurges) < maxUnresolvedPurgeCount:
+			_, idSuffix, _ := strings.Cut(shardpb.MakePurgeID(prepared.GetRequestID(), 0), "-")
+			recovery.UnresolvedPurges = append(recovery.UnresolvedPurges, idSuffix)
+		default:
+			recovery.KeptThrough = min(recovery.KeptThrough, prepared.Timestamp)
 		}
 	}
-	return kept
 }
 
 // FindRecovery returns the recovery that ended epoch, or nil.

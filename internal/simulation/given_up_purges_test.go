@@ -12,6 +12,7 @@ import (
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/purge"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
+	"github.com/wilvane/tidemark/internal/transport"
 )
 
 // runGivenUpPurgeScenario moves the shard of the key lostIndex to five other nodes than the directory's. The function
@@ -56,6 +57,39 @@ func (scenario *scenario) getPurgeState(gateway *machine, purgeID string) pb.Pur
 	require.Nil(scenario.t, failure)
 	progress.DescribeErasure(receipt)
 	return receipt.State
+}
+
+func TestRerunRepeatsAPurgeWhoseResolutionWasGivenUp(t *testing.T) {
+	runGivenUpPurgeScenario(t, func(scenario *scenario, gateway *machine, lostIndex, keptIndex int, giveUp func(func())) {
+		t, others := scenario.t, scenario.machines[founderCount:]
+		if lostIndex < keptIndex {
+			t.Skip("the lost shard is the home shard, whose decision is given up too")
+		}
+		scenario.servePut(gateway, lostIndex)
+		lostID := gateway.node.Routes.Find(makeKey(lostIndex)).Shard.GetShardID()
+		var first *pb.Response
+		write := scenario.makePurge("job", 1, 8)
+		gateway.process.Post(func() {
+			gateway.node.Serve(&pb.Request{Write: write}, func(response *pb.Response) { first = response })
+		})
+		isPrepared := func(voter *machine) bool { return len(voter.findReplica(lostID).GetState().Prepared) > 0 }
+		require.True(t, scenario.runUntil(func() bool { return slices.ContainsFunc(others, isPrepared) }, time.Second))
+		resume := scenario.dropChannel(transport.ChannelRPC, scenario.machines[:founderCount], others)
+		scenario.runFor(50 * time.Millisecond)
+		scenario.servePut(others[0], lostIndex+1) // The kept log ends above the purge's commit.
+		scenario.runFor(50 * time.Millisecond)
+		giveUp(func() {
+			resume()
+			scenario.requireCondition(func() bool { return first != nil })
+			require.Nil(t, first.Error)
+		})
+		scenario.runFor(20 * time.Second)
+		require.True(t, scenario.hasRow(gateway, lostIndex))
+		rerun := scenario.servePurge(gateway, scenario.makePurge("job", 1, 8))
+		require.False(t, scenario.hasRow(gateway, lostIndex))
+		require.False(t, rerun.AlreadyRun)
+		require.Equal(t, pb.PurgeState_PURGE_STATE_GIVEN_UP, scenario.getPurgeState(gateway, first.Write.PurgeId))
+	})
 }
 
 func TestRerunRepeatsAPurgeThatARecoveryGaveUp(t *testing.T) {

@@ -1342,9 +1342,11 @@ type Rejoin struct {
 	// With an epoch: this is its first entry. In logs of format version 3, an empty entry of the epoch precedes it.
 	IsFirstEntry bool `protobuf:"varint,5,opt,name=is_first_entry,json=isFirstEntry,proto3" json:"is_first_entry,omitempty"`
 	// With an epoch: recoveries of the shard's lineage, with the conflicting epochs that they replace from now on.
-	Replacements  []*tidemarkpb.ShardRecovery `protobuf:"bytes,6,rep,name=replacements,proto3" json:"replacements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Replacements []*tidemarkpb.ShardRecovery `protobuf:"bytes,6,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	// With is_first_entry: the lineage gets unresolved_purges. Logs of format version 4 lack it.
+	ListsUnresolvedPurges bool `protobuf:"varint,7,opt,name=lists_unresolved_purges,json=listsUnresolvedPurges,proto3" json:"lists_unresolved_purges,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Rejoin) Reset() {
@@ -1417,6 +1419,13 @@ func (x *Rejoin) GetReplacements() []*tidemarkpb.ShardRecovery {
 		return x.Replacements
 	}
 	return nil
+}
+
+func (x *Rejoin) GetListsUnresolvedPurges() bool {
+	if x != nil {
+		return x.ListsUnresolvedPurges
+	}
+	return false
 }
 
 // RejoinRecord is the timestamp of a replica's latest Rejoin.
@@ -2583,7 +2592,7 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fReleaseReceipts\x128\n" +
 	"\x18through_commit_timestamp\x18\x01 \x01(\x06R\x16throughCommitTimestamp\"-\n" +
 	"\x11SetClusterVersion\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\xea\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\xa2\x02\n" +
 	"\x06Rejoin\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12 \n" +
@@ -2591,7 +2600,8 @@ const file_internal_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12#\n" +
 	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\x12$\n" +
 	"\x0eis_first_entry\x18\x05 \x01(\bR\fisFirstEntry\x12>\n" +
-	"\freplacements\x18\x06 \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\freplacements\"m\n" +
+	"\freplacements\x18\x06 \x03(\v2\x1a.tidemark.v1.ShardRecoveryR\freplacements\x126\n" +
+	"\x17lists_unresolved_purges\x18\a \x01(\bR\x15listsUnresolvedPurges\"m\n" +
 	"\fRejoinRecord\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1c\n" +
