@@ -58,7 +58,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			case node.IsErased:
 				continue
 			case service.getSummary(id) != nil:
-				described.Reported = service.nodes[id].watermarks
+				described.Reported, described.HasRestarted = service.nodes[id].watermarks, service.nodes[id].firstEpoch > service.resultEpoch
 			case !hasAllReports: // It may merely be late.
 				described.Reported = evidence.Cluster
 			}
@@ -141,6 +141,9 @@ func (service *service) advanceErasure() {
 	result, isComplete := closeEpoch(service.erasureEpoch, reports)
 	if !isComplete || service.erasureWriteCount > 0 {
 		return
+	}
+	if result.Base != 0 {
+		service.resultEpoch = service.erasureEpoch
 	}
 	widened := service.widenToShards(result)
 	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, widened

@@ -32,8 +32,8 @@ type Progress struct {
 
 // nodeProgress describes a node that can hold rows.
 type nodeProgress struct {
-	id          uint32
-	isReachable bool
+	id                        uint32
+	isReachable, hasRestarted bool
 	// reported is unlimited for an unreachable node, and regressed for one without a regression.
 	reported, regressed watermark.Map
 }
@@ -64,7 +64,8 @@ func (service *Service) collectProgress(done func(*Progress, *pb.Error)) {
 		}
 		for _, node := range evidence.Nodes {
 			progress.nodes = append(progress.nodes, nodeProgress{
-				id: node.NodeId, isReachable: node.Reported != nil, reported: convertLimit(node.Reported), regressed: convertLimit(node.Regressed),
+				id: node.NodeId, isReachable: node.Reported != nil, hasRestarted: node.HasRestarted,
+				reported: convertLimit(node.Reported), regressed: convertLimit(node.Regressed),
 			})
 		}
 		done(progress, nil)
@@ -100,13 +101,15 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 		return
 	}
 	wasErased := coversPurge(progress.cluster, purge)
-	var unreachable, compacting []uint32
+	var unreachable, compacting, restarted []uint32
 	for _, node := range progress.nodes {
 		hasRows := !coversPurge(node.reported, purge) || !coversPurge(node.regressed, purge)
 		if !node.isReachable && (hasRows || !wasErased) {
 			unreachable = append(unreachable, node.id)
 		} else if hasRows {
 			compacting = append(compacting, node.id)
+		} else if node.hasRestarted {
+			restarted = append(restarted, node.id)
 		}
 	}
 	if wasErased {
@@ -128,7 +131,10 @@ func (progress *Progress) DescribeErasure(purge *pb.Purge) {
 	if len(compacting) > 0 && !hasCause {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_COMPACTION, compacting, "files on %s have not been rewritten yet", formatNodes(compacting))
 	}
-	if len(purge.Delays) == 0 {
+	if len(purge.Delays) == 0 && len(restarted) > 0 {
+		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, restarted,
+			"every node has finished, but a restart of %s has delayed the confirmation; fix a node that keeps restarting", formatNodes(restarted))
+	} else if len(purge.Delays) == 0 {
 		addDelay(pb.ErasureDelayReason_ERASURE_DELAY_REASON_CONFIRMATION, nil, "every node has finished, and the directory is confirming that")
 	}
 }

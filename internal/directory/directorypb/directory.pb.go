@@ -1880,7 +1880,9 @@ type NodeEvidence struct {
 	// Unset if the node is unreachable.
 	Reported *Watermarks `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
 	// As in NodeRecord.
-	Regressed     *Watermarks `protobuf:"bytes,3,opt,name=regressed,proto3" json:"regressed,omitempty"`
+	Regressed *Watermarks `protobuf:"bytes,3,opt,name=regressed,proto3" json:"regressed,omitempty"`
+	// The node's process is newer than the last epoch that had a result.
+	HasRestarted  bool `protobuf:"varint,4,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1934,6 +1936,13 @@ func (x *NodeEvidence) GetRegressed() *Watermarks {
 		return x.Regressed
 	}
 	return nil
+}
+
+func (x *NodeEvidence) GetHasRestarted() bool {
+	if x != nil {
+		return x.HasRestarted
+	}
+	return false
 }
 
 type PeerLoad struct {
@@ -3070,11 +3079,12 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0fErasureEvidence\x12;\n" +
 	"\acluster\x18\x01 \x01(\v2!.tidemark.directory.v1.WatermarksR\acluster\x129\n" +
 	"\x05nodes\x18\x02 \x03(\v2#.tidemark.directory.v1.NodeEvidenceR\x05nodes\x12S\n" +
-	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xa7\x01\n" +
+	"\x11ended_regressions\x18\x03 \x03(\v2&.tidemark.directory.v1.EndedRegressionR\x10endedRegressions\"\xcc\x01\n" +
 	"\fNodeEvidence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12=\n" +
 	"\breported\x18\x02 \x01(\v2!.tidemark.directory.v1.WatermarksR\breported\x12?\n" +
-	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\"i\n" +
+	"\tregressed\x18\x03 \x01(\v2!.tidemark.directory.v1.WatermarksR\tregressed\x12#\n" +
+	"\rhas_restarted\x18\x04 \x01(\bR\fhasRestarted\"i\n" +
 	"\bPeerLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fleader_count\x18\x02 \x01(\rR\vleaderCount\x12!\n" +
