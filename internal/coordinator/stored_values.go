@@ -15,14 +15,82 @@ import (
 // A hash of a write's values may not outlive their erasure, because a short value can be found from it.
 // A repeated write that has no such hash is compared with the stored versions instead.
 
-// comparisonReadCount is how many reads of one comparison are in flight.
-const comparisonReadCount = 64
+const (
+	// comparisonReadCount is how many reads of one comparison are in flight, and comparisonKeyCount how many keys they have.
+	comparisonReadCount = 64
+	comparisonKeyCount  = 8 * pb.MaxMultiGetKeyCount
+)
 
 // FindOtherValue reports whether the write id, which committed at commit, stored another value than a put of mutations.
 // It ignores the versions that no read can return, such as one that has lost a tie.
 func (coordinator *Coordinator) FindOtherValue(mutations []*pb.Mutation, id *pb.RequestId, commit uint64, done func(isFound bool, failure *pb.Error)) {
 	puts := slices.DeleteFunc(slices.Clone(mutations), (*pb.Mutation).GetDelete)
-	coordinator.comparePuts(puts, &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, done)
+	slices.SortFunc(puts, func(left, right *pb.Mutation) int { return bytes.Compare(left.Key, right.Key) })
+	coordinator.compareGroups(puts, &coordinatorpb.CommittedWrite{Id: id, CommitTimestamp: commit}, done)
+}
+
+// compareGroups is comparePuts for sorted puts. It first excludes those that a multi-get shows not to differ.
+func (coordinator *Coordinator) compareGroups(puts []*pb.Mutation, write *coordinatorpb.CommittedWrite, done func(bool, *pb.Error)) {
+	if len(puts) <= comparisonReadCount {
+		coordinator.comparePuts(puts, write, done)
+		return
+	}
+	var groups [][]*pb.Mutation
+	for keyCount := 0; len(puts) > 0 && len(groups) < comparisonReadCount && keyCount < comparisonKeyCount; {
+		// A group stays within one shard, because each has its own GC threshold.
+		span, length := coordinator.FindRoute(puts[0].Key, false).GetShard().GetKeySpan(), 1
+		for length < min(len(puts), pb.MaxMultiGetKeyCount) && span.ContainsKey(puts[length].Key) {
+			length++
+		}
+		groups, puts, keyCount = append(groups, puts[:length]), puts[length:], keyCount+length
+	}
+	remainingCount := len(groups)
+	var candidates []*pb.Mutation
+	for _, group := range groups {
+		coordinator.findCandidates(group, write.CommitTimestamp, func(found []*pb.Mutation) {
+			candidates = append(candidates, found...)
+			if remainingCount--; remainingCount > 0 {
+				return
+			}
+			coordinator.comparePuts(candidates, write, func(isFound bool, failure *pb.Error) {
+				if isFound || failure != nil {
+					done(isFound, failure)
+				} else {
+					coordinator.compareGroups(puts, write, done)
+				}
+			})
+		})
+	}
+}
+
+// findCandidates returns the sorted puts whose key has a row at commit with another value. It returns
+// all of them if the multi-get fails, as it does for rows above its size limit.
+func (coordinator *Coordinator) findCandidates(puts []*pb.Mutation, commit uint64, done func([]*pb.Mutation)) {
+	keys := make([][]byte, len(puts))
+	for index, put := range puts {
+		keys[index] = put.Key
+	}
+	buildRequest := func(readTimestamp uint64) *pb.Request {
+		return &pb.Request{MultiGet: &pb.MultiGetRequest{Keys: keys, ReadTimestamp: readTimestamp}}
+	}
+	coordinator.readOldestRows(buildRequest, commit, commit, func(response *pb.Response) {
+		var page pb.ScanResponse
+		if response.Error != nil || page.UnmarshalVT(response.Scan.GetEncodedRows()) != nil {
+			done(puts)
+			return
+		}
+		var candidates []*pb.Mutation
+		for _, row := range page.Rows {
+			if index, isFound := slices.BinarySearchFunc(keys, row.Key, bytes.Compare); isFound && hasOtherValue(row, puts[index], commit) {
+				candidates = append(candidates, puts[index])
+			}
+		}
+		done(candidates)
+	})
+}
+
+func hasOtherValue(row *pb.Row, put *pb.Mutation, commit uint64) bool {
+	return row.GetTimestamp() == commit && !bytes.Equal(row.Value, put.Value)
 }
 
 func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write *coordinatorpb.CommittedWrite, done func(bool, *pb.Error)) {
@@ -50,9 +118,12 @@ func (coordinator *Coordinator) comparePuts(puts []*pb.Mutation, write *coordina
 
 func (coordinator *Coordinator) comparePut(put *pb.Mutation, write *coordinatorpb.CommittedWrite, done func(isDifferent bool, failure *pb.Error)) {
 	commit := write.CommitTimestamp
-	coordinator.readOldestRow(put.Key, commit, commit, func(row *pb.Row, failure *pb.Error) {
-		if row.GetTimestamp() != commit || bytes.Equal(row.Value, put.Value) {
-			done(false, failure)
+	buildGet := func(readTimestamp uint64) *pb.Request {
+		return &pb.Request{Get: &pb.GetRequest{Key: put.Key, ReadTimestamp: readTimestamp}}
+	}
+	coordinator.readOldestRows(buildGet, commit, commit, func(response *pb.Response) {
+		if !hasOtherValue(response.Get.GetRow(), put, commit) {
+			done(false, response.Error)
 			return
 		}
 		// The row may be that of another write with the same timestamp.
@@ -72,16 +143,16 @@ func (handler *shardHandler) findVersion(descriptor *pb.ShardDescriptor) {
 		})
 }
 
-// readOldestRow reads key at commit, or else at the GC threshold. If that advances meanwhile, it reads the latest row.
-func (coordinator *Coordinator) readOldestRow(key []byte, commit, readTimestamp uint64, done func(*pb.Row, *pb.Error)) {
-	coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: key, ReadTimestamp: readTimestamp}}, func(response *pb.Response) {
+// readOldestRows reads at commit, or else at the GC threshold. If that advances meanwhile, it reads the latest rows.
+func (coordinator *Coordinator) readOldestRows(buildRequest func(readTimestamp uint64) *pb.Request, commit, readTimestamp uint64, done Responder) {
+	coordinator.Serve(buildRequest(readTimestamp), func(response *pb.Response) {
 		switch {
 		case response.Error.GetCode() != pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
-			done(response.Get.GetRow(), response.Error)
+			done(response)
 		case readTimestamp == commit:
-			coordinator.readOldestRow(key, commit, response.Error.Timestamp, done)
+			coordinator.readOldestRows(buildRequest, commit, response.Error.Timestamp, done)
 		default:
-			coordinator.readOldestRow(key, commit, 0, done)
+			coordinator.readOldestRows(buildRequest, commit, 0, done)
 		}
 	})
 }
