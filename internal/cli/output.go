@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -71,6 +72,8 @@ func (app *app) confirmAction(question string) error {
 	fmt.Fprintf(app.stderr, "%s [y/N] ", question)
 	answer, err := bufio.NewReader(app.stdin).ReadString('\n')
 	switch answer = strings.ToLower(strings.TrimSpace(answer)); {
+	case errors.Is(err, context.Canceled):
+		fmt.Fprintln(app.stderr)
 	case answer == "y" || answer == "yes":
 		return nil
 	case err != nil && answer == "":

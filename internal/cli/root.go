@@ -37,10 +37,11 @@ const (
 
 // app is the state of one invocation. Its flag fields are set before any command runs.
 type app struct {
-	stdin          io.Reader
-	stdout, stderr io.Writer
-	progressMutex  sync.Mutex
-	hooks          server.Hooks
+	// A read of stdin ends with the command's context, and one of rawStdin does not.
+	stdin, rawStdin io.Reader
+	stdout, stderr  io.Writer
+	progressMutex   sync.Mutex
+	hooks           server.Hooks
 
 	endpoints     []string
 	outputFormat  string
@@ -89,7 +90,7 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	app := &app{stdin: stdin, stdout: stdout, stderr: stderr, hooks: hooks}
+	app := &app{stdin: &cancelableReader{ctx: ctx, source: stdin}, rawStdin: stdin, stdout: stdout, stderr: stderr, hooks: hooks}
 	defer func() {
 		for index := len(app.cleanups) - 1; index >= 0; index-- {
 			app.cleanups[index]()

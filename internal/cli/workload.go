@@ -190,7 +190,7 @@ func printWorkloadCheck(writer io.Writer, check workload.Check) {
 func newWorkloadCheckCommand(app *app) *cobra.Command {
 	return &cobra.Command{
 		Use: "check", Short: "Be the checker of a 'workload run'", Hidden: true, Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return workload.ServeChecker(app.stdin, app.stdout) },
+		RunE: func(*cobra.Command, []string) error { return workload.ServeChecker(app.rawStdin, app.stdout) },
 	}
 }
 
