@@ -32,6 +32,7 @@ func (call *call) addWriteAfterClaim() {
 		write := client.encodeCall(call.ctx, request, size, keyspan.Span{Start: request.Write.GetHomeKey()})
 		write.mayHoldName, write.hasClaim = true, true
 		write.cutoff, write.startTime, write.done = call.cutoff, call.startTime, finish
+		call.cutoff = Timestamp(response.Write.Cutoff) // A failure reports this one, which a rerun has from an earlier run.
 		write.dispatch()
 	}
 }

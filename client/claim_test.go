@@ -112,3 +112,16 @@ func TestPendingLimitDoesNotRefuseTheWriteAfterAClaim(t *testing.T) {
 	client.Load().pendingCalls.Add(-1)
 	require.NoError(t, err)
 }
+
+func TestFailedRerunOfANamedPurgeReportsTheCutoffOfItsClaim(t *testing.T) {
+	const claimedCutoff = testTimestamp - 1
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Write.GetPurge().GetClaimsOnly() {
+			return &pb.Response{Write: &pb.WriteResponse{Cutoff: claimedCutoff}}
+		}
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, "injected")}
+	})
+	result, err := cluster.dial(t, Options{}).Write(t.Context(), makeNamedPurge())
+	require.ErrorIs(t, err, ErrOutcomeUnknown)
+	require.Equal(t, Timestamp(claimedCutoff), result.Cutoff)
+}

@@ -16,7 +16,8 @@ import (
 type WriteResult struct {
 	CommitTimestamp Timestamp
 	// Cutoff is the cutoff of the batch's range deletes, if it has any. It is also set with an
-	// error if it was fixed by then: pass it to SetCutoff to repeat the same delete.
+	// error if it was fixed by then: pass it to SetCutoff to repeat the same delete. Once a named purge
+	// has claimed its name, it is the cutoff of that claim.
 	Cutoff Timestamp
 	// PurgeID identifies the receipt of the batch's range deletes, if it has any.
 	PurgeID string
