@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -92,4 +94,31 @@ func TestSealedPurgeKeepsItsFenceUntilThatIsStale(t *testing.T) {
 	tokens := script.sentTokens
 	require.GreaterOrEqual(t, len(tokens), 3)
 	require.True(t, tokens[0] != 0 && tokens[0] == tokens[1] && tokens[len(tokens)-1] > tokens[0], "%v", tokens)
+}
+
+func TestExpiredChangeOfSealsTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied(t *testing.T) {
+	required := uint64(NewTimestamp(time.Now().Add(24 * time.Hour)))
+	for _, losesFirstAnswer := range []bool{false, true} {
+		var attemptCount atomic.Int32
+		err := startInterceptedNode(t, func(method string, stream grpc.ServerStream) error {
+			if method == pb.Purges_GetFence_FullMethodName {
+				return stream.SendMsg(&pb.Fence{Token: 1})
+			}
+			var request pb.SealRequest
+			switch err := stream.RecvMsg(&request); {
+			case err != nil:
+				return err
+			case attemptCount.Add(1) == 1 && losesFirstAnswer:
+				return pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "lost")
+			case request.Id.Timestamp != required:
+				return &pb.Error{Code: pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, Timestamp: required}
+			}
+			return stream.SendMsg(&pb.SealResponse{})
+		}).dial(t).RemoveSeal(t.Context(), NewPrefixSpan([]byte("t/")))
+		if losesFirstAnswer {
+			require.ErrorIs(t, err, ErrOutcomeUnknown)
+		} else {
+			require.NoError(t, err)
+		}
+	}
 }

@@ -1,6 +1,6 @@
 # A shard refuses all writes after many clients had clocks that were ahead
 
-State: partly fixed
+State: fixed
 
 - **Found by** the project's own review.
 - **Symptom.** With the clocks of the nodes and of 1,025 clients a day ahead, the clients' results expired. After the correction, every
@@ -10,13 +10,11 @@ State: partly fixed
   sender adapts. The refusal has the threshold as its `timestamp`, and the leader accepts an ID with exactly that timestamp, although it
   is ahead of the clocks. The Go and Python clients, and a node for a write without an ID, repeat the write with it, but only if no
   attempt had an unknown outcome. Nothing that is stored changes.
+- **Second fix.** `CreateSeal`, `RemoveSeal`, a named purge without an ID and the Node.js example were still refused. They now adapt in the same
+  way, and the node leaves the upper limit of a seal's ID to the leader. A client from before this release must be upgraded.
 - **Rejected.** Refusing only the evicted interval shortens the outage, but moves it to the day when the true time gets there.
 - **Tests.** `TestWritesResumeAfterManyClientsHadWrongClocks`, which also repeats evicted writes, and
-  `TestExpiredWriteTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied` with its Python counterpart.
+  `TestExpiredWriteTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied` with its Python and Node.js counterparts,
+  and `TestExpiredChangeOfSealsTakesTheRequiredIDTimestampOnlyIfNoAttemptWasApplied` with its Python counterpart.
 - **Cost.** Until the true time reaches the threshold, each write of that shard takes a refused attempt and a backoff, and the last
-  results of each client stay in memory.
-
-## What is left
-
-`CreateSeal` and `RemoveSeal`, and a named purge without an ID, derive their IDs on the node and are still refused. So are earlier clients.
-The end of `TestWritesResumeAfterManyClientsHadWrongClocks` shows it for seals. The same method would serve them, but was not built.
+  results of each client stay in memory. Changes of seals then have equal ID timestamps, so none gets priority over an opposite one.

@@ -106,6 +106,10 @@ func (named *namedWrite) runAttempt() {
 			case result != nil && result.Error.GetCode() != pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED:
 				named.handleResult(result)
 			case named.answerFromName():
+			case named.write.Id == nil && requiresLaterID(result.GetError(), named.proposed.Id):
+				named.proposed.Id = named.deriveID(nil)
+				named.proposed.Id.Timestamp = result.Error.Timestamp
+				named.runAttempt()
 			case named.respondIfFailed(result.GetError()):
 			case named.claim == nil:
 				named.claimFreeName()

@@ -8,9 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/routing"
-	"github.com/wilvane/tidemark/internal/shard"
 	"github.com/wilvane/tidemark/internal/store"
 )
 
@@ -40,6 +38,11 @@ type sealChange struct {
 	firstID    *pb.RequestId
 	abortCount int
 	done       func(*pb.SealResponse, *pb.Error)
+}
+
+// requiresLaterID reports whether failure refuses id, and has the timestamp that a new ID needs.
+func requiresLaterID(failure *pb.Error, id *pb.RequestId) bool {
+	return failure.GetCode() == pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED && failure.Timestamp > id.Timestamp
 }
 
 // findSealCutoff returns a default cutoff of spans, or a retryable failure.
@@ -120,6 +123,10 @@ func (change *sealChange) finish(result *pb.Response) {
 	switch code := result.Error.GetCode(); {
 	case result.Error == nil:
 		change.done(&pb.SealResponse{Timestamp: result.Write.CommitTimestamp}, nil)
+	case change.request.Id == nil && requiresLaterID(result.Error, change.firstID):
+		change.firstID = change.service.deriveRequestID(nil)
+		change.firstID.Timestamp = result.Error.Timestamp
+		change.tryID(1)
 	case code == pb.ErrorCode_ERROR_CODE_ABORTED, code == pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 		code == pb.ErrorCode_ERROR_CODE_STALE_FENCE && change.fence.IsImplicit:
 		change.done(nil, pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the change of seals is not confirmed; repeat the call: %s", result.Error.Message))
@@ -193,10 +200,6 @@ func (service *Service) ChangeSeal(user string, request *pb.SealRequest, isRemov
 	change := &sealChange{service: service, user: user, request: request, isRemoval: isRemoval, done: done}
 	change.firstID = service.deriveRequestID(request.Id)
 	if id := request.Id; id != nil {
-		if limit := service.options.Clock.GetPhysicalTime().Add(shard.RequestLifetime); hlc.Timestamp(id.Timestamp) > limit {
-			done(nil, newInvalidError("id.timestamp is %d, over %s ahead of the node's clock", id.Timestamp, shard.RequestLifetime))
-			return
-		}
 		operation := &pb.SealChange{Span: request.Span, IsRemoval: isRemoval}
 		hash := sha256.Sum256(mustMarshal(&pb.WriteRequest{Id: id, SealChange: operation}))
 		change.firstID.ClientId = binary.LittleEndian.Uint64(hash[:]) | 1

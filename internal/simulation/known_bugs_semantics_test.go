@@ -200,14 +200,33 @@ func TestWritesResumeAfterManyClientsHadWrongClocks(t *testing.T) {
 	}
 	scenario.servePut(gateway, 1) // It has no ID.
 
-	id := &pb.RequestId{ClientId: 1, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))}
-	failure := scenario.waitForCall(func(done func(*pb.Error)) {
-		gateway.process.Post(func() {
-			request := &pb.SealRequest{Span: listAllSpans()[0], Id: id}
-			gateway.node.Purges.ChangeSeal("", request, true, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+	changeSeal := func(id *pb.RequestId, isRemoval bool) *pb.Error {
+		return scenario.waitForCall(func(done func(*pb.Error)) {
+			gateway.process.Post(func() {
+				gateway.node.Purges.IssueSealFence(listAllSpans(), func(fence *pb.Fence, failure *pb.Error) {
+					require.Nil(t, failure)
+					request := &pb.SealRequest{Span: listAllSpans()[0], Id: id, Fence: fence}
+					gateway.node.Purges.ChangeSeal("", request, isRemoval, func(_ *pb.SealResponse, failure *pb.Error) { done(failure) })
+				})
+			})
 		})
-	})
-	assert.NoError(knownbug.ExpectFailure(t, "request-threshold-ahead"), scenario.requireNoOtherFailure(failure, "has evicted results"))
+	}
+	for _, isRemoval := range []bool{false, true} {
+		refusal := changeSeal(&pb.RequestId{ClientId: 1, Sequence: 1, Timestamp: uint64(hlc.FromTime(scenario.world.GetWallTime()))}, isRemoval)
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_REQUEST_EXPIRED, refusal.GetCode())
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+			changeSeal(&pb.RequestId{ClientId: 1, Sequence: 1, Timestamp: refusal.Timestamp + 1}, isRemoval).GetCode())
+		assert.Nil(t, changeSeal(&pb.RequestId{ClientId: 1, Sequence: 1, Timestamp: refusal.Timestamp}, isRemoval))
+		assert.Nil(t, changeSeal(nil, isRemoval))
+	}
+	scenario.servePut(gateway, 1)
+	purge := scenario.makePurge("without-id", 2)
+	purge.Id, purge.LowestUnansweredSequence = nil, 0
+	for _, isAlreadyRun := range []bool{false, true} {
+		response := scenario.serveWrite(gateway, purge)
+		require.Nil(t, response.Error)
+		require.Equal(t, isAlreadyRun, response.Write.AlreadyRun)
+	}
 }
 
 // The edit is a write above the cutoff, which the rule keeps. An edit after the commit fails.
