@@ -18,7 +18,7 @@ import (
 type writeID struct {
 	sequence, lowestUnanswered uint64
 	timestamp                  Timestamp
-	// afterTimestamp is the client's highestTimestamp when it issued the ID.
+	// afterTimestamp is the result of getAfterTimestamp when the client issued the ID.
 	afterTimestamp uint64
 }
 
@@ -93,7 +93,7 @@ func (client *Client) issueIDs(calls []*call) {
 	for _, call := range calls {
 		if call.retry.Operation == routing.OperationWrite && call.id.sequence == 0 {
 			call.id.sequence, call.id.lowestUnanswered = client.sequencer.Issue()
-			call.id.afterTimestamp = client.highestTimestamp.Load()
+			call.id.afterTimestamp = client.received.getAfterTimestamp(timestamp)
 			call.id.timestamp = cmp.Or(Timestamp(call.retry.GetRequiredIDTimestamp()), timestamp)
 		}
 	}
@@ -192,17 +192,9 @@ func (call *call) handleResponse(response *pb.Response) {
 	if call.retry.GetLastFailure() != nil {
 		call.client.monitor.recordRecovery(call.retry.GetRoute())
 	}
-	call.client.observeTimestamp(max(response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp()))
+	timestamp := max(response.Write.GetCommitTimestamp(), response.Get.GetReadTimestamp(), response.Scan.GetReadTimestamp())
+	call.client.received.observeTimestamp(timestamp, NewTimestamp(time.Now()))
 	call.finish(response, nil)
-}
-
-// observeTimestamp orders the client's later writes after timestamp.
-func (client *Client) observeTimestamp(timestamp uint64) {
-	for {
-		if highest := client.highestTimestamp.Load(); timestamp <= highest || client.highestTimestamp.CompareAndSwap(highest, timestamp) {
-			return
-		}
-	}
 }
 
 // handleFailure retries or ends the call after a failed attempt.

@@ -75,8 +75,7 @@ type Client struct {
 	// overloadEndTime is overloadLifetime after the last refusal by a congested connection.
 	overloadEndTime atomic.Int64
 
-	// highestTimestamp is the highest commit or read timestamp of any response.
-	highestTimestamp atomic.Uint64
+	received receivedTimestamps
 
 	sequenceMutex sync.Mutex
 	sequencer     routing.Sequencer
@@ -118,7 +117,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		id:          max(rand.Uint64(), 1),
 		origin:      time.Now(),
 		clusterID:   options.ClusterID,
-		routes:      routing.NewCache(),
+		routes:      routing.NewClientCache(),
 		connections: map[identity.NodeID]*connection{},
 	}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())

@@ -25,10 +25,16 @@ type Segment struct {
 type Cache struct {
 	// segments are sorted and cover every key.
 	segments []Segment
+	// mayLackLineages is set if an update without a lineage may be that of a recovered shard.
+	mayLackLineages bool
 }
 
 // NewCache returns a cache without routes.
 func NewCache() *Cache { return &Cache{segments: []Segment{{}}} }
+
+// NewClientCache is NewCache for a client. Its routes lack their lineages whenever its user lacks the role monitor, so
+// one without a lineage replaces any of a lower generation.
+func NewClientCache() *Cache { return &Cache{segments: []Segment{{}}, mayLackLineages: true} }
 
 // Find returns the route of key, or nil.
 func (cache *Cache) Find(key []byte) *pb.Route { return cache.FindSegment(key).Route }
@@ -103,12 +109,12 @@ func (cache *Cache) Update(route *pb.Route) bool {
 	}
 	first, end := cache.findIndex(span.Start), cache.findEndIndex(span)
 	overlapping := cache.segments[first:end]
-	if !slices.ContainsFunc(overlapping, func(old Segment) bool { return mergeRoutes(old.Route, route) != old.Route }) {
+	if !slices.ContainsFunc(overlapping, func(old Segment) bool { return cache.mergeRoutes(old.Route, route) != old.Route }) {
 		return false
 	}
 	var replacements []Segment
 	for _, old := range overlapping {
-		merged := mergeRoutes(old.Route, route)
+		merged := cache.mergeRoutes(old.Route, route)
 		if merged.GetShard() == old.Route.GetShard() {
 			replacements = append(replacements, Segment{Span: old.Span, Route: merged})
 			continue
@@ -131,11 +137,14 @@ func (cache *Cache) Update(route *pb.Route) bool {
 }
 
 // mergeRoutes combines two overlapping routes. It returns old if update adds nothing.
-func mergeRoutes(old, update *pb.Route) *pb.Route {
+func (cache *Cache) mergeRoutes(old, update *pb.Route) *pb.Route {
 	if old == nil {
 		return update
 	}
 	order, _ := update.Shard.CompareLineage(old.Shard)
+	if cache.mayLackLineages && len(update.Shard.Lineage) == 0 {
+		order = 0
+	}
 	hasNewerDescriptor := order > 0 || order == 0 && update.Shard.Generation > old.Shard.Generation
 	// A term has one leader, but the old hint may name the target of a transfer that lost that term.
 	hasNewerHint := update.Term > old.Term || (update.Term == old.Term && update.LeaderNodeId != 0 && update.LeaderNodeId != old.LeaderNodeId)
