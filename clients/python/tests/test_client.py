@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+import grpc
 import pytest
 from conftest import Cluster, run_command, start_cluster
 
@@ -192,6 +193,9 @@ def test_mutual_tls_roles_and_erasure(binary: Path, tmp_path: Path) -> None:
     with start_cluster(binary, tmp_path / "cluster", "--nodes=1", "--certs-dir", certs, "--history=1s", "--erasure-deadline=5s") as cluster:
         for arguments in (["grant", "chat", "read,write,range-delete", "--tuple=12"], ["assign", "chat", "chat"], ["wait"]):
             run_command(binary, "role", *arguments, "--certs-dir", certs, "--endpoints", cluster.addresses[0])
+        files = [(certs / name).read_bytes() for name in ("ca.crt", "client.chat.key", "client.chat.crt")]
+        with Client(cluster.addresses, credentials=grpc.ssl_channel_credentials(*files)) as client:
+            assert client.get((12, 1)) is None
         with Client(cluster.addresses, credentials=tidemark.load_credentials(certs, "chat"), cutoff_timeout=20) as client:
             written = client.put((12, 1), b"hello")
             with pytest.raises(tidemark.PermissionDeniedError):
@@ -204,3 +208,12 @@ def test_mutual_tls_roles_and_erasure(binary: Path, tmp_path: Path) -> None:
                 client.get((12, 1), read_timestamp=written.commit_timestamp)
         with pytest.raises(tidemark.TidemarkError):
             Client(cluster.addresses, timeout=0.5)
+
+
+def test_retention_that_reaches_before_2020_removes_nothing(client: Client) -> None:
+    span = Span.from_prefix(b"long-retention/")
+    client.put(b"long-retention/1", b"")
+    result = client.delete_range(span, cutoff=datetime(2010, 1, 1, tzinfo=UTC))
+    assert (result.cutoff, client.count_rows(span)) == (datetime(2020, 1, 1, tzinfo=UTC).timestamp() * 10**9, 1)
+    with pytest.raises(tidemark.InvalidArgumentError):
+        client.delete_range(span, cutoff=datetime(1970, 1, 1, tzinfo=UTC))

@@ -1,5 +1,6 @@
 """Connections that go silent, change their certificate, lose a response or cross a fork."""
 
+import math
 import socket
 import subprocess
 import sys
@@ -7,7 +8,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +19,8 @@ from conftest import Cluster, run_command
 
 import tidemark
 from tidemark import Batch, Client, Span, tuples
-from tidemark.proto import kv_pb2
+from tidemark._retry import AttemptError
+from tidemark.proto import kv_pb2, purges_pb2
 
 
 @contextmanager
@@ -181,3 +184,126 @@ def test_client_after_a_fork_works(cluster: Cluster) -> None:
 def test_bad_argument_raises_invalid_argument(cluster: Cluster, call: Callable[[Client], object]) -> None:
     with Client(cluster.addresses, timeout=10) as client, pytest.raises(tidemark.InvalidArgumentError):
         call(client)
+
+
+@pytest.fixture
+def certs(binary: Path, tmp_path: Path) -> Path:
+    for arguments in (["create-ca"], ["create-client", "admin"]):
+        run_command(binary, "cert", *arguments, "--certs-dir", tmp_path)
+    return tmp_path
+
+
+def respond_with_cutoff(_method: str, _context: Any) -> bytes:
+    return kv_pb2.GetTimestampResponse(timestamp=1).SerializeToString()
+
+
+def test_first_cutoff_after_a_certificate_renewal_is_fixed(certs: Path) -> None:
+    with serve_calls(respond_with_cutoff, issue_server_credentials(certs, "node")) as address:
+        client = Client([address], credentials=tidemark.load_credentials(certs, "admin"), cutoff_timeout=20)
+    with client, serve_calls(respond_with_cutoff, issue_server_credentials(certs, "node"), address):
+        assert client.get_timestamp(Span.from_prefix(b"a/")) == 1
+
+
+def test_cutoff_is_requested_again_while_another_endpoint_is_silent() -> None:
+    codes, is_finished = [grpc.StatusCode.UNAVAILABLE], threading.Event()
+
+    def fail_once(method: str, context: Any) -> bytes:
+        if codes:
+            context.abort(codes.pop(), "injected")
+        return respond_with_cutoff(method, context)
+
+    def stay_silent(_method: str, _context: Any) -> bytes:
+        is_finished.wait()
+        return b""
+
+    with serve_calls(fail_once) as failing, serve_calls(stay_silent) as silent, Client([failing, silent], cutoff_timeout=20) as client:
+        client._connection._preferred_index = 0
+        try:
+            assert client.get_timestamp(Span.from_prefix(b"a/")) == 1
+        finally:
+            is_finished.set()
+
+
+@pytest.mark.parametrize("prefix", ["dns:///", "dns:", "ipv4:"])
+def test_endpoint_with_a_scheme_passes_the_certificate_check(certs: Path, prefix: str) -> None:
+    with (
+        serve_calls(lambda *_: b"", issue_server_credentials(certs, "node")) as address,
+        Client([prefix + address], credentials=tidemark.load_credentials(certs, "admin"), timeout=10) as client,
+    ):
+        assert client.cluster_id == 7
+
+
+def test_credentials_of_grpc_accept_only_node_certificates(certs: Path) -> None:
+    credentials = grpc.ssl_channel_credentials(
+        *((certs / name).read_bytes() for name in ("ca.crt", "client.admin.key", "client.admin.crt"))
+    )
+    with (
+        serve_calls(lambda *_: b"", issue_server_credentials(certs, "node")) as address,
+        Client([address], credentials=credentials) as client,
+    ):
+        client.put(b"key", b"")
+    with (
+        serve_calls(lambda *_: b"", issue_server_credentials(certs, "wiki")) as address,
+        pytest.raises(tidemark.UnavailableError, match="common names"),
+    ):
+        Client([address], credentials=credentials, timeout=4)
+    for unusable in (grpc.local_channel_credentials(), grpc.ssl_channel_credentials(b"no certificate")):
+        with pytest.raises(tidemark.InvalidArgumentError, match="credentials"):
+            Client([address], credentials=unusable, timeout=4)
+
+
+@pytest.mark.parametrize(
+    ("durations", "timeout"),
+    [([5.0], 10), ([10.0], 30), ([5.0] * 9, 30), ([15.0] * 5, 30), ([math.inf, math.inf, 1.0], 10), ([math.inf] * 3 + [1.0] * 4, 30)],
+)
+def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch, durations: list[float], timeout: float) -> None:
+    """durations has the seconds that each endpoint needs for a response, on a simulated clock."""
+    now = 0.0
+
+    class DeadlineError(grpc.RpcError):  # type: ignore[misc]
+        def code(self) -> Any:
+            return grpc.StatusCode.DEADLINE_EXCEEDED
+
+        def details(self) -> str:
+            return "Deadline Exceeded"
+
+        def trailing_metadata(self) -> None:
+            return None
+
+    def invoke_method(duration: float, _request: bytes, timeout: float, metadata: object) -> bytes:
+        nonlocal now
+        now += min(duration, timeout)
+        if duration > timeout:
+            raise DeadlineError
+        return b""
+
+    with serve_calls(lambda *_: b"") as address, Client([address] * len(durations), timeout=timeout) as client:
+        client._connection._preferred_index = 0
+        for endpoint, duration in zip(client._connection._endpoints, durations, strict=True):
+            monkeypatch.setattr(endpoint, "get_method", lambda _, duration=duration: partial(invoke_method, duration))
+        monkeypatch.setattr(time, "monotonic", lambda: now)
+        assert client.get(b"key") is None
+        monkeypatch.undo()
+
+
+@pytest.mark.parametrize("loses_first_answer", [False, True])
+def test_expired_change_of_seals_takes_the_required_id_timestamp_only_if_no_attempt_was_applied(
+    client: Client, monkeypatch: pytest.MonkeyPatch, loses_first_answer: bool
+) -> None:
+    required, id_timestamps = time.time_ns() + 86_400 * 10**9, []
+    failures = [AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, "lost")] if loses_first_answer else []
+    failures.append(AttemptError(kv_pb2.ERROR_CODE_REQUEST_EXPIRED, "injected", required))
+
+    def invoke_method(method: str, encoded: bytes, **_options: object) -> bytes:
+        if method.endswith("Seal"):
+            id_timestamps.append(purges_pb2.SealRequest.FromString(encoded).id.timestamp)
+            if failures:
+                raise ValueError
+        return b""
+
+    monkeypatch.setattr(client._connection, "_describe_unsent_attempt", lambda *_: failures.pop(0))
+    for endpoint in client._connection._endpoints:
+        monkeypatch.setattr(endpoint, "get_method", lambda method: partial(invoke_method, method))
+    with pytest.raises(tidemark.OutcomeUnknownError) if loses_first_answer else nullcontext():
+        client.remove_seal(Span.from_prefix(b"a/"))
+    assert [timestamp == required for timestamp in id_timestamps] == [False, not loses_first_answer]

@@ -23,6 +23,8 @@ class Proxy:
     channel: Any
     # The outcomes of the next writes: an error code, or a function that runs after the write, whose response is then lost.
     faults: list[kv_pb2.ErrorCode | Callable[[], object]] = field(default_factory=list)
+    # If set, a write with claims_only takes none of the faults.
+    forwards_claims: bool = False
     # The timestamp of the injected errors.
     error_timestamp: int = 0
     writes: list[kv_pb2.WriteRequest] = field(default_factory=list)
@@ -58,7 +60,7 @@ class Proxy:
                 context.abort_with_status(rpc_status.to_status(rpc_status.from_call(error)))
         if method.endswith("/Write"):
             self.writes.append(kv_pb2.WriteRequest.FromString(request))
-            if self.faults:
+            if self.faults and not (self.forwards_claims and self.writes[-1].purge.claims_only):
                 fault, status = self.faults.pop(0), status_pb2.Status(code=grpc.StatusCode.UNAVAILABLE.value[0], message="injected")
                 if callable(fault):
                     self.channel.unary_unary(method)(request)
@@ -224,3 +226,22 @@ def test_named_purge_is_refused_only_if_its_name_is_unchanged(
     monkeypatch.setattr(client._connection, "call_method", call_method)
     with pytest.raises(expected):
         client.delete_range(Span.from_prefix(b"refused/"), name="refused", cutoff=time.time_ns())
+
+
+def test_failed_rerun_of_a_named_purge_reports_the_cutoff_of_its_claim(client: Client, proxy: Proxy, proxied: Client) -> None:
+    span, cutoffs = Span.from_prefix(b"rerun-cutoff/"), []
+    proxy.forwards_claims = True
+    for _ in range(2):
+        proxy.faults = [kv_pb2.ERROR_CODE_REQUEST_EXPIRED]
+        with pytest.raises(tidemark.OutcomeUnknownError) as raised:
+            proxied.delete_range(span, name="rerun-cutoff")
+        cutoffs.append(raised.value.cutoff)
+        client.put(b"rerun-cutoff/newer", b"")
+    assert cutoffs == [client.delete_range(span, name="rerun-cutoff").cutoff] * 2
+
+
+def test_timestamp_far_ahead_of_the_clocks_does_not_hide_lower_ones(proxy: Proxy, proxied: Client) -> None:
+    proxied._connection._observe_timestamp(time.time_ns() + 86_400 * 10**9)
+    first = proxied.put(b"far-ahead/1", b"")
+    proxied.put(b"far-ahead/2", b"")
+    assert proxy.writes[-1].after_timestamp == first.commit_timestamp

@@ -132,6 +132,54 @@ test("a named purge is refused only if its name is unchanged", async (context) =
   }
 });
 
+test("a cutoff is requested again within its time limit", async (context) => {
+  const client = new Tidemark([nodes[0].address], { cutoffTimeoutMs });
+  context.after(() => client.close());
+  const failAttempt = (...args: unknown[]) => (args[3] as (error: unknown) => void)({ message: "not connected", metadata: new grpc.Metadata() });
+  context.mock.method(client["nodes"][0], "getTimestamp", failAttempt, { times: 1 });
+  await putAll();
+  await client.write({ rangeDeletes: [span] });
+  assert.deepEqual(await listKeys(), []);
+});
+
+test("the delay between connection attempts does not grow with an outage", async (context) => {
+  const timers = context.mock.method(globalThis, "setTimeout");
+  const server = net.createServer((socket) => socket.destroy());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const client = new Tidemark([`127.0.0.1:${(server.address() as net.AddressInfo).port}`]);
+  const call = assert.rejects(client.getRow(Buffer.from("k")));
+  const listDelays = () => timers.mock.calls.filter(({ stack }) => /BackoffTimeout.runTimer.*\n.*BackoffTimeout.runOnce/.test(stack.stack ?? "")).map((timer) => Number(timer.arguments[1]));
+  for (let count = 0; count < 4; count++) {
+    await once(server, "connection");
+  }
+  client.close();
+  server.close();
+  await call;
+  assert.ok(listDelays().length >= 3 && Math.max(...listDelays()) <= 1_200, `the delays in ms are ${listDelays()}`); // With a jitter of 20%.
+});
+
+test("an expired write takes the required ID timestamp only if no attempt was applied", async (context) => {
+  const required = "4000000000000000000";
+  for (const codes of [["REQUEST_EXPIRED"], ["OUTCOME_UNKNOWN", "REQUEST_EXPIRED"]]) {
+    const idTimestamps: string[] = [];
+    const node = { write: (request: { id: { timestamp: string } }) => idTimestamps.push(request.id.timestamp) };
+    context.mock.method(db as unknown as { callNode(...args: never[]): Promise<unknown> }, "callNode", async (...args: unknown[]) => {
+      (args[3] as (node: unknown) => void)(node);
+      const code = codes[idTimestamps.length - 1];
+      return code ? Promise.reject(new TidemarkError(code, "injected", required)) : {};
+    });
+    const code = await putAll().then(() => undefined, (error: TidemarkError) => error.code);
+    context.mock.restoreAll();
+    assert.deepEqual([code, idTimestamps.includes(required)], codes.length === 1 ? [undefined, true] : ["OUTCOME_UNKNOWN", false]);
+  }
+});
+
+test("a request above gRPC's size limit is refused before it is sent", async () => {
+  const mutations = keys.slice(0, 5).map((key) => ({ key: Buffer.from(key), value: Buffer.alloc(4 << 20) }));
+  await assert.rejects(db.write({ mutations }), { code: "INVALID_ARGUMENT", message: /^batch has 20971615 bytes/ });
+  await assert.rejects(db.getRow(Buffer.alloc(18 << 20)), { code: "INVALID_ARGUMENT", message: /^key has 18874368 bytes/ });
+});
+
 test("a scan without a span is refused", async () => {
   for (const request of [{}, { span: null }]) {
     await assert.rejects(db.scanRows(request).next(), { code: "INVALID_ARGUMENT", message: /^span is/ });

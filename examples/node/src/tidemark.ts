@@ -23,6 +23,7 @@ import type { WriteRequest } from "./generated/tidemark/v1/WriteRequest";
 import type { WriteResponse__Output } from "./generated/tidemark/v1/WriteResponse";
 
 const MAX_MESSAGE_BYTES = 17 << 20;
+const [MAX_BATCH_BYTES, MAX_VALUE_BYTES, OPERATION_BYTES] = [16 << 20, 4 << 20, 16];
 const CALL_TIMEOUT_MS = 30_000;
 const ATTEMPT_TIMEOUT_MS = 3_000;
 const CUTOFF_TIMEOUT_MS = 250;
@@ -33,6 +34,7 @@ const BACKOFF_MS = 50;
 const CLUSTER_CHECK_MS = 1_000;
 const CHANNEL_OPTIONS = {
   "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
+  "grpc.max_reconnect_backoff_ms": 1_000,
   // Pings replace a connection that has gone silent, and a new client does not inherit it.
   "grpc.keepalive_time_ms": 10_000,
   "grpc.keepalive_timeout_ms": 10_000,
@@ -61,6 +63,8 @@ export class TidemarkError extends Error {
   constructor(
     readonly code: string,
     message: string,
+    /** The timestamp of the node's error, if it has one. */
+    readonly timestamp?: string,
   ) {
     super(message);
   }
@@ -73,8 +77,8 @@ function convertError(error: grpc.ServiceError): TidemarkError {
     return new TidemarkError("OUTCOME_UNKNOWN", error.message);
   }
   const { details } = statusType.decode(encoded as Buffer) as unknown as { details: { value: Buffer }[] };
-  const { code, message } = errorType.deserialize(details[0].value);
-  return new TidemarkError(code.replace("ERROR_CODE_", ""), message);
+  const { code, message, timestamp } = errorType.deserialize(details[0].value);
+  return new TidemarkError(code.replace("ERROR_CODE_", ""), message, timestamp === "0" ? undefined : timestamp);
 }
 
 /** The encoder turns an invalid timestamp into zero, which selects the default: for a cutoff, every row. */
@@ -84,11 +88,19 @@ function checkTimestamp(name: string, timestamp: unknown): void {
   }
 }
 
+/** gRPC's refusal of a large message cannot be told from a lost response. */
+function checkSize(name: string, byteCount: number, maxBytes: number): void {
+  if (byteCount > maxBytes) {
+    throw new TidemarkError("INVALID_ARGUMENT", `${name} has ${byteCount} bytes, above the limit of ${maxBytes}`);
+  }
+}
+
 /** The encoder decodes a string as base64, which would select other keys. */
 function checkBytes(name: string, bytes: unknown): void {
   if (bytes !== undefined && !(bytes instanceof Uint8Array)) {
     throw new TidemarkError("INVALID_ARGUMENT", `${name} has the type ${typeof bytes}, expected a Buffer or Uint8Array`);
   }
+  checkSize(name, bytes?.length ?? 0, MAX_VALUE_BYTES); // The nodes check the lower limit of a key.
 }
 
 function checkSpan(name: string, span: Span | null | undefined): void {
@@ -123,6 +135,8 @@ function checkBatch(batch: Batch): void {
     checkBytes(`mutations[${index}].key`, key);
     checkBytes(`mutations[${index}].value`, value);
   });
+  const operations = [...(batch.mutations ?? []).map(({ key, value }) => [key, value]), ...(batch.rangeDeletes ?? []).map((span) => [span?.start, span?.end])];
+  checkSize("batch", operations.reduce((sum, [first, second]) => sum + (first?.length ?? 0) + (second?.length ?? 0) + OPERATION_BYTES, 0), MAX_BATCH_BYTES);
 }
 
 /** The authority may also issue certificates for other services of a node's host. */
@@ -206,13 +220,14 @@ export class Tidemark {
   private async sendWrite(batch: Batch, deadline: number, hasClaim = false): Promise<WriteResponse__Output> {
     let mayHoldName = hasClaim;
     const observeFailure = ({ code }: TidemarkError) => void (mayHoldName ||= Boolean(batch.purge?.name) && code !== "OVERLOADED");
+    let requiredIdTimestamp: string | undefined;
     for (let needsFence = true; ; ) {
       if (needsFence && batch.rangeDeletes?.length && batch.purge?.seal) {
         batch.purge.fence = { token: await this.fetchFenceToken(batch.rangeDeletes, deadline) };
       }
       const sequence = ++this.lastSequence;
       const [lowestUnansweredSequence] = this.unansweredSequences.add(sequence);
-      const id = { clientId: this.clientId, sequence, timestamp: (BigInt(Date.now()) * 1_000_000n).toString() };
+      const id = { clientId: this.clientId, sequence, timestamp: requiredIdTimestamp ?? (BigInt(Date.now()) * 1_000_000n).toString() };
       const request = { ...batch, id, lowestUnansweredSequence };
       try {
         return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline, observeFailure);
@@ -221,7 +236,12 @@ export class Tidemark {
           const message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff";
           throw new TidemarkError("UNAVAILABLE", `${message}: ${error.message}`);
         }
-        if (!(error instanceof TidemarkError) || !["ABORTED", "STALE_FENCE"].includes(error.code) || Date.now() >= deadline) {
+        if (!(error instanceof TidemarkError) || Date.now() >= deadline) {
+          throw error;
+        }
+        if (error.code === "REQUEST_EXPIRED" && error.timestamp) {
+          requiredIdTimestamp = error.timestamp; // No attempt was applied, or else the code would be OUTCOME_UNKNOWN.
+        } else if (!["ABORTED", "STALE_FENCE"].includes(error.code)) {
           throw error;
         }
         needsFence = error.code === "STALE_FENCE";
@@ -266,9 +286,18 @@ export class Tidemark {
       const nodeIndex = (this.nodeIndex + offset) % this.nodes.length;
       const node = this.nodes[nodeIndex];
       await sleep((offset * this.cutoffTimeoutMs) / Math.max(10, this.nodes.length), undefined, { signal: hedges.signal });
-      const clusterId = this.clusterId ?? (await this.fetchClusterId(node, getRemainingMs()));
       const attempt: Attempt<GetTimestampResponse__Output> = (node, ...rest) => node.getTimestamp(request, ...rest);
-      return { nodeIndex, clusterId, ...(await this.callNode(node, clusterId, getRemainingMs(), attempt)) };
+      for (;;) {
+        try {
+          const clusterId = this.clusterId ?? (await this.fetchClusterId(node, getRemainingMs()));
+          return { nodeIndex, clusterId, ...(await this.callNode(node, clusterId, getRemainingMs(), attempt)) };
+        } catch (error) {
+          if (!RETRYABLE_CODES.has((error as TidemarkError).code) || getRemainingMs() <= BACKOFF_MS) {
+            throw error;
+          }
+          await sleep(BACKOFF_MS, undefined, { signal: hedges.signal });
+        }
+      }
     };
     // A refusal is an answer too.
     const keepRefusal = (error: TidemarkError) => (REFUSAL_CODES.has(error.code) ? error : Promise.reject(error));

@@ -139,7 +139,7 @@ class Client:
         self._connection.check_open()
         request = copy.deepcopy(check_type("batch", batch, Batch)._request)
         _check_batch_size(request)
-        has_claim = False
+        claimed_cutoff: int | None = None
         try:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time)
@@ -153,7 +153,7 @@ class Client:
                     result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
                     if request.purge.claims_only and not result.commit_timestamp:  # A rerun now has this cutoff.
                         request.purge.claims_only = retry.may_have_applied = False
-                        has_claim = True
+                        claimed_cutoff = result.cutoff
                         continue
                     return WriteResult(result.commit_timestamp, result.cutoff or None, result.purge_id or None, result.already_run)
         except TidemarkError as failure:
@@ -162,12 +162,12 @@ class Client:
                 error = OutcomeUnknownError(f"the write may have been applied: {failure}")
             elif request.purge.claims_only and isinstance(failure, OutcomeUnknownError):
                 error = UnavailableError(f"the purge removed nothing, because the claim of its name is not confirmed: {failure}")
-            elif (has_claim and isinstance(failure, (OverloadedError, PermissionDeniedError))) or (
+            elif (claimed_cutoff is not None and isinstance(failure, (OverloadedError, PermissionDeniedError))) or (
                 request.purge.name and isinstance(failure, OverloadedError) and not retry.has_only_overloads
             ):  # A refused call has changed nothing.
                 message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff"
                 error = UnavailableError(f"{message}: {failure}")
-            error.cutoff = request.cutoff or None
+            error.cutoff = claimed_cutoff or request.cutoff or None
             raise error from None
 
     def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float) -> None:

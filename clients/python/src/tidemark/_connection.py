@@ -6,6 +6,7 @@ import random
 import threading
 import time
 import weakref
+from collections import deque
 from collections.abc import Generator, Sequence
 from contextlib import closing, suppress
 from typing import TypeVar
@@ -17,16 +18,18 @@ from grpc_status import rpc_status
 from tidemark._endpoint import Endpoint
 from tidemark._errors import ClosedError, CutoffTimeoutError, InvalidArgumentError, NotFoundError
 from tidemark._retry import AttemptError, Retry
-from tidemark.proto import kv_pb2
+from tidemark.proto import kv_pb2, purges_pb2
 
 Response = TypeVar("Response", bound=Message)
 
-# The timeout of an attempt starts here, so that a paused node is left soon, and doubles after each round of the endpoints.
+# The timeout of an attempt starts here, so that a paused node is left soon, and doubles for each attempt that has reached it.
 _ATTEMPT_SECONDS = 4.0
 _MIN_BYTES_PER_SECOND = 1 << 20
 _MAX_MESSAGE_BYTES = 17 << 20
 # How long the other endpoints may take to name their cluster once one has answered.
 _CLUSTER_CHECK_SECONDS = 1.0
+# The bounds of the delay before an endpoint is asked for a cutoff again.
+_MIN_REPEAT_SECONDS, _MAX_REPEAT_SECONDS = 0.005, 0.5
 _STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
@@ -36,6 +39,11 @@ _STATUS_CODES = {
 
 # gRPC runs from the first channel of a process to the last. A child that is forked meanwhile inherits its locks without its threads.
 _open_connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
+
+
+def _get_timestamp_limit() -> int:
+    """Return the timestamp above which the nodes ignore an after_timestamp. They accept a client whose clock is 10 minutes behind."""
+    return time.time_ns() + 20 * 60 * 10**9
 
 
 def _decode_failure(endpoint: Endpoint, error: grpc.RpcError | None) -> AttemptError:
@@ -57,8 +65,8 @@ class Connection:
 
     def __init__(self, addresses: Sequence[str], credentials: grpc.ChannelCredentials | None, cluster_id: int) -> None:
         self._process_id = os.getpid()
-        # The highest commit or read timestamp of any response.
-        self._highest_timestamp, self._timestamp_lock = 0, threading.Lock()
+        # The highest commit or read timestamp of any response, and the highest that was not above _get_timestamp_limit.
+        self._highest_timestamp, self._highest_usable_timestamp, self._timestamp_lock = 0, 0, threading.Lock()
         if any(connection._process_id != self._process_id for connection in list(_open_connections)):
             raise ClosedError(
                 "gRPC does not work in a process that was forked while a Client was open; "
@@ -113,7 +121,8 @@ class Connection:
         """Return a cutoff that arrived within timeout of start_time, a value of time.monotonic."""
         deadline, reason = start_time + timeout, "no response"
         request = kv_pb2.GetTimestampRequest(spans=spans, cutoff_timeout_nanoseconds=max(int(timeout * 1e9), 1))
-        with closing(self._call_concurrently("KeyValue/GetTimestamp", request, deadline - time.monotonic(), timeout / 10)) as results:
+        results = self._call_concurrently("KeyValue/GetTimestamp", request, deadline - time.monotonic(), timeout / 10, repeats=True)
+        with closing(results):
             for index, result in results:
                 if isinstance(result, AttemptError):
                     if result.is_final and result.code != kv_pb2.ERROR_CODE_CUTOFF_TIMEOUT:
@@ -130,15 +139,16 @@ class Connection:
     def call_method(self, method: str, request: Message, response_type: type[Response], retry: Retry) -> Response:
         """Send request until retry ends. Raise AttemptError, after the backoff, if the call needs a new request ID or fence."""
         if isinstance(request, kv_pb2.WriteRequest):
-            request.after_timestamp = self._highest_timestamp
+            highest = self._highest_timestamp
+            request.after_timestamp = highest if highest <= _get_timestamp_limit() else self._highest_usable_timestamp
         encoded = request.SerializeToString()
         if len(encoded) > _MAX_MESSAGE_BYTES:  # The transport's refusal cannot be told from a lost response.
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
-        timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
-        index = first_index = self._preferred_index
+        timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
+        index, timeout_count = self._preferred_index, 0
         while True:
             self.check_open()
-            endpoint = self._endpoints[index]
+            endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
                 invoke = endpoint.get_method(method)
                 response = invoke(encoded, timeout=min(timeout, retry.get_remaining_seconds()), metadata=self._get_metadata())
@@ -155,8 +165,20 @@ class Connection:
                     self._observe_timestamp(max(getattr(result, name, 0) for name in ("commit_timestamp", "read_timestamp")))
                     return result
                 failure = _decode_failure(endpoint, None)
+            if time.monotonic() - start_time >= 0.9 * timeout:  # gRPC measures its deadline on another clock.
+                timeout_count += 1
+                # The second endpoint also gets first_timeout, because two nodes may be paused.
+                if timeout_count > 1 or len(self._endpoints) == 1:
+                    timeout = first_timeout * 2**timeout_count
             is_expired = failure.code == kv_pb2.ERROR_CODE_REQUEST_EXPIRED
-            if is_expired and failure.timestamp and not retry.may_have_applied and isinstance(request, kv_pb2.WriteRequest):
+            # Any retryable failure of a change of seals may follow its commit.
+            may_have_applied = retry.has_retryable_failure if isinstance(request, purges_pb2.SealRequest) else retry.may_have_applied
+            if (
+                is_expired
+                and failure.timestamp
+                and not may_have_applied
+                and isinstance(request, kv_pb2.WriteRequest | purges_pb2.SealRequest)
+            ):
                 # No attempt was applied, and the shard accepts only IDs with this timestamp.
                 request.id.timestamp, failure.is_final = failure.timestamp, False
                 encoded = request.SerializeToString()
@@ -166,12 +188,14 @@ class Connection:
             needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
             if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
-            if index == first_index:
-                timeout *= 2
 
     def _observe_timestamp(self, timestamp: int) -> None:
         with self._timestamp_lock:
             self._highest_timestamp = max(self._highest_timestamp, timestamp)
+            limit = _get_timestamp_limit()
+            self._highest_usable_timestamp = max(
+                (value for value in (self._highest_usable_timestamp, timestamp) if value <= limit), default=0
+            )
 
     def _describe_unsent_attempt(self, endpoint: Endpoint, error: ValueError) -> AttemptError:
         """error says that the channel is closed, or does not exist yet."""
@@ -183,34 +207,47 @@ class Connection:
         return [("tidemark-cluster-id", str(self.cluster_id))]
 
     def _call_concurrently(
-        self, method: str, request: Message, timeout: float, hedge_delay: float
+        self, method: str, request: Message, timeout: float, hedge_delay: float, *, repeats: bool = False
     ) -> Generator[tuple[int, bytes | AttemptError], None, None]:
-        """Call each endpoint once, and yield its index and result. The next call starts after a result or hedge_delay."""
+        """Call each endpoint, and yield its index and result. The next call starts after a result or hedge_delay.
+
+        With repeats, an endpoint is called again after a retryable failure, until timeout.
+        """
         self.check_open()
-        deadline, encoded = time.monotonic() + timeout, request.SerializeToString()
+        start_time = hedge_time = time.monotonic()
+        encoded = request.SerializeToString()
         first_index, endpoint_count = self._preferred_index, len(self._endpoints)
-        unsent = [(first_index + offset) % endpoint_count for offset in reversed(range(endpoint_count))]
+        # The index of each endpoint that is yet to be called, and the earliest time of that call.
+        unsent = deque(((first_index + offset) % endpoint_count, start_time) for offset in range(endpoint_count))
         pending: dict[grpc.Future, int] = {}
         completed: queue.SimpleQueue[grpc.Future] = queue.SimpleQueue()
+        result: bytes | AttemptError
         try:
-            while (unsent or pending) and (remaining := deadline - time.monotonic()) > 0:
-                if unsent:
-                    index = unsent.pop()
+            while (unsent or pending) and (remaining := start_time + timeout - (now := time.monotonic())) > 0:
+                delay = max(hedge_time, unsent[0][1]) - now if unsent else remaining
+                if delay <= 0:
+                    index, _ = unsent.popleft()
                     try:
                         future = self._endpoints[index].get_method(method).future(encoded, timeout=remaining, metadata=self._get_metadata())
                     except ValueError as unsent_error:
-                        yield index, self._describe_unsent_attempt(self._endpoints[index], unsent_error)
+                        result = self._describe_unsent_attempt(self._endpoints[index], unsent_error)
+                    else:
+                        pending[future], hedge_time = index, now + hedge_delay
+                        future.add_done_callback(completed.put)
                         continue
-                    pending[future] = index
-                    future.add_done_callback(completed.put)
-                try:
-                    future = completed.get(timeout=min(hedge_delay, remaining) if unsent else remaining)
-                except queue.Empty:
-                    continue
-                self.check_open()
-                index, error = pending.pop(future), future.exception()
-                response = future.result() if error is None else None
-                yield index, _decode_failure(self._endpoints[index], error) if response is None else response
+                else:
+                    try:
+                        future = completed.get(timeout=min(delay, remaining))
+                    except queue.Empty:
+                        continue
+                    self.check_open()
+                    index, error = pending.pop(future), future.exception()
+                    response = future.result() if error is None else None
+                    result = _decode_failure(self._endpoints[index], error) if response is None else response
+                hedge_time = now = time.monotonic()
+                if repeats and isinstance(result, AttemptError) and not result.is_final:
+                    unsent.append((index, now + min(max((now - start_time) / 4, _MIN_REPEAT_SECONDS), _MAX_REPEAT_SECONDS)))
+                yield index, result
         finally:
             for future in pending:
                 future.cancel()

@@ -1,6 +1,7 @@
 """The gRPC channel to one address, which only a node may answer."""
 
 import os
+import re
 import socket
 import ssl
 import threading
@@ -9,9 +10,12 @@ from urllib.parse import urlsplit
 
 import grpc
 
+from tidemark._errors import InvalidArgumentError
 from tidemark._types import check_text
 
 _HANDSHAKE_SECONDS = 10.0
+# The part of a gRPC target before its host:port.
+_TARGET_SCHEME = re.compile(r"^(dns:(//[^/]*/)?|ipv[46]:)")
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", -1),
     ("grpc.enable_retries", 0),
@@ -33,17 +37,22 @@ _CHANNEL_OPTIONS = [
 class _UserCredentials(grpc.ChannelCredentials):  # type: ignore[misc]
     """Credentials with which an Endpoint can check the server's common name."""
 
-    def __init__(self, authority_path: Path, key_path: Path, certificate_path: Path) -> None:
-        self.key, self.certificate = key_path.read_bytes(), certificate_path.read_bytes()
-        super().__init__(grpc.ssl_channel_credentials(authority_path.read_bytes(), self.key, self.certificate)._credentials)
+    def __init__(self, authority: bytes | None, key: bytes | None, certificate: bytes | None) -> None:
+        """The arguments are those of grpc.ssl_channel_credentials."""
+        self.key, self.certificate = key, certificate
+        super().__init__(grpc.ssl_channel_credentials(authority, key, certificate)._credentials)
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-        self.context.load_verify_locations(authority_path)
-        self.context.load_cert_chain(certificate_path, key_path)
+        if authority is not None:
+            self.context.load_verify_locations(cadata=authority.decode("ascii", "ignore"))
+        elif default_path := os.environ.get("GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"):
+            self.context.load_verify_locations(default_path)
+        else:
+            self.context.load_default_certs()
         self.context.set_alpn_protocols(["h2"])
 
     def fetch_node_certificate(self, address: str) -> str:
         """Return the certificate of address as PEM. Raise OSError or ValueError unless it is that of a node on that host."""
-        parts = urlsplit(f"//{address}")
+        parts = urlsplit("//" + _TARGET_SCHEME.sub("", address))
         with (
             socket.create_connection((parts.hostname, parts.port or 443), _HANDSHAKE_SECONDS) as plain,
             self.context.wrap_socket(plain, server_hostname=(parts.hostname or "").partition("%")[0]) as secured,
@@ -58,7 +67,26 @@ class _UserCredentials(grpc.ChannelCredentials):  # type: ignore[misc]
 def load_credentials(certs_directory: str | os.PathLike[str], user: str) -> grpc.ChannelCredentials:
     """Read ca.crt, client.USER.crt and client.USER.key, for mutual TLS with servers that have the common name of a node."""
     directory, name = Path(certs_directory), f"client.{check_text('user', user)}"
-    return _UserCredentials(directory / "ca.crt", directory / f"{name}.key", directory / f"{name}.crt")
+    key_path, certificate_path = directory / f"{name}.key", directory / f"{name}.crt"
+    credentials = _UserCredentials((directory / "ca.crt").read_bytes(), key_path.read_bytes(), certificate_path.read_bytes())
+    credentials.context.load_cert_chain(certificate_path, key_path)
+    return credentials
+
+
+def _convert_credentials(credentials: grpc.ChannelCredentials) -> _UserCredentials:
+    """Add the check of the common name to the result of grpc.ssl_channel_credentials.
+
+    The ssl module reads keys only from files, so this check presents no certificate. With TLS 1.3 it has the server's by then.
+    """
+    if isinstance(credentials, _UserCredentials):
+        return credentials
+    try:
+        parts = credentials._credentials
+        return _UserCredentials(parts._pem_root_certificates, parts._private_key, parts._certificate_chain)
+    except (AttributeError, OSError, ValueError) as error:
+        raise InvalidArgumentError(
+            f"credentials cannot check a node's name ({error}); use load_credentials or grpc.ssl_channel_credentials"
+        ) from None
 
 
 class Endpoint:
@@ -70,7 +98,7 @@ class Endpoint:
 
     def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
         self.address = address
-        self._credentials = credentials
+        self._credentials = None if credentials is None else _convert_credentials(credentials)
         self._lock = threading.Lock()
         self._is_closed = False
         self._channel: grpc.Channel | None = None
@@ -79,8 +107,6 @@ class Endpoint:
         self._check_failure = "its certificate is not checked yet"
         if credentials is None:
             self._channel = grpc.insecure_channel(address, _CHANNEL_OPTIONS)
-        elif not isinstance(credentials, _UserCredentials):
-            self._channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS)
         self.start_certificate_check()
 
     def get_method(self, method: str) -> grpc.UnaryUnaryMultiCallable:
@@ -92,7 +118,7 @@ class Endpoint:
     def start_certificate_check(self) -> None:
         """Learn the server's certificate in the background. A failed connection may mean that it was replaced."""
         with self._lock:
-            if isinstance(self._credentials, _UserCredentials) and not self._is_closed and not (self._check and self._check.is_alive()):
+            if self._credentials is not None and not self._is_closed and not (self._check and self._check.is_alive()):
                 self._check = threading.Thread(target=self._check_certificate, args=[self._credentials], daemon=True)
                 self._check.start()
 

@@ -15,6 +15,8 @@ from tidemark.proto import kv_pb2
 Key: TypeAlias = bytes | tuple[tuples.Element, ...]
 
 _Value = TypeVar("_Value")
+# The start of 2020.
+_MIN_TIMESTAMP = 1_577_836_800 * 10**9
 
 
 def check_type(parameter: str, value: object, expected: type[_Value]) -> _Value:
@@ -54,11 +56,13 @@ def encode_key(parameter: str, key: Key) -> bytes:
 
 
 def encode_timestamp(parameter: str, value: int | datetime) -> int:
-    """Return Unix nanoseconds, never zero."""
+    """Return Unix nanoseconds, never zero. A datetime between 1970 and 2020 gives the start of 2020, which is below every row's."""
     if isinstance(value, datetime):
         if value.utcoffset() is None:
             raise InvalidArgumentError(f"{parameter} is {value}, expected a datetime with a time zone")
         value = (value - datetime(1970, 1, 1, tzinfo=UTC)) // timedelta(microseconds=1) * 1000
+        if value >= 10**9:
+            value = max(value, _MIN_TIMESTAMP)
     return check_positive_integer(parameter, value, 64)
 
 
