@@ -3,6 +3,7 @@ package osenv
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,12 +57,19 @@ type Loop struct {
 }
 
 // NewLoop returns a loop that is not running yet.
-func NewLoop() (*Loop, error) {
+func NewLoop() (*Loop, error) { return newLoopAt(time.Now()) }
+
+func newLoopAt(origin time.Time) (*Loop, error) {
+	// Go gives no later time a monotonic reading, so the loop's timers would follow every step of the wall clock.
+	const maxYear = 2156
+	if origin.Year() > maxYear {
+		return nil, fmt.Errorf("the system time is in the year %d, expected at most %d; correct the clock", origin.Year(), maxYear)
+	}
 	poller, err := newPoller()
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{origin: time.Now(), poller: poller, stopped: make(chan struct{}), skippedPhase: env.PhaseCount, flush: func() {}}, nil
+	return &Loop{origin: origin, poller: poller, stopped: make(chan struct{}), skippedPhase: env.PhaseCount, flush: func() {}}, nil
 }
 
 // SetCycleInterval sets the longest time between the starts of two paced cycles. Zero, the default,
