@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-**Found by:** a model tester, once. A scripted simulation then showed it in every run.
+**Found by:** a model tester, once. A scripted simulation then showed it in every run, and a model tester of the operator's tools in 21 of 60 restarts of real processes (0 of 20 with the fix).
 
 **How it showed:** `purge settings` lowered a limit, and all nodes lost power. They restarted while the directory had no leader, and accepted a purge above the new limit.
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
@@ -71,11 +72,23 @@ func (replica *Replica) IsAdmittedFollower() bool {
 func (status *Status) CountHealthyVoters() int {
 	count := 1
 	for _, follower := range status.Followers {
-		if status.Descriptor.FindReplica(follower.ID.GetNode()).IsVoter() && follower.IsLive && follower.IsVerified && !follower.HasFault {
+		if status.Descriptor.FindReplica(follower.ID.GetNode()).IsVoter() && follower.isHealthy() {
 			count++
 		}
 	}
 	return count
+}
+
+func (follower FollowerStatus) isHealthy() bool {
+	return follower.IsLive && follower.IsVerified && !follower.HasFault
+}
+
+// HasHealthyQuorum reports whether a leader can commit a write. hasDiskFault describes its own node.
+func (status *Status) HasHealthyQuorum(hasDiskFault bool) bool {
+	return status.Descriptor.HasQuorum(func(id identity.ReplicaID) bool {
+		return id.GetNode() == status.Leader && !hasDiskFault ||
+			slices.ContainsFunc(status.Followers, func(follower FollowerStatus) bool { return follower.ID == id && follower.isHealthy() })
+	})
 }
 
 // MakeReport returns the status for the admin API, without the fields that only the store knows.

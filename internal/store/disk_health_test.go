@@ -187,6 +187,20 @@ func TestLeaderCountsNoVoterWithoutAReplicaOrDiskSpace(t *testing.T) {
 	require.Equal(t, 4, cluster.countHealthyVoters())
 }
 
+func TestLeaderHasNoHealthyQuorumWithThreeFullDisks(t *testing.T) {
+	cluster := startTestCluster(t, 5)
+	cluster.put("key", "value")
+	leader := cluster.waitForLeader()
+	for index, follower := range cluster.listFollowers()[:3] {
+		cluster.fillDisk(follower, 0)
+		cluster.world.RunFor(5 * time.Second)
+		info, _ := leader.findReplica(testShardID)
+		require.True(t, info.IsLeader)
+		require.Equal(t, index < 2, info.HasHealthyQuorum(false), "%d full disks", index+1)
+		require.Equal(t, index < 1, info.HasHealthyQuorum(true), "%d full disks and the leader's", index+1)
+	}
+}
+
 func TestLeaderHandsOverAlthoughTwoOtherDisksHang(t *testing.T) {
 	cluster := startTestCluster(t, 5)
 	cluster.put("key", "value")
