@@ -89,9 +89,9 @@ func (call *Call) SelectTarget(segment Segment, connections ClientConnections) (
 	}
 	if node == 0 {
 		if slices.ContainsFunc(segment.Route.GetShard().GetReplicas(), func(replica *pb.ReplicaDescriptor) bool {
-			return isUp(replica.GetNode())
+			return replica.IsVoter() && isUp(replica.GetNode())
 		}) {
-			return 0, false // The replicas are slow, and forwarding would only add to their load.
+			return 0, false // The voters are slow, and forwarding would only add to their load.
 		}
 		return connections.FindResponsiveNode(), false
 	}

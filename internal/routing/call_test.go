@@ -1,0 +1,35 @@
+package routing
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/identity"
+)
+
+// upNodes is a ClientConnections whose nodes are up and responsive. All others are down.
+type upNodes []identity.NodeID
+
+func (nodes upNodes) GetSilence(node identity.NodeID) (time.Duration, bool) {
+	return 0, slices.Contains(nodes, node)
+}
+
+func (upNodes) IsBypassed(identity.NodeID) bool { return false }
+
+func (nodes upNodes) FindResponsiveNode() identity.NodeID { return nodes[0] }
+
+func TestCallIsForwardedWhileOnlyALearnerIsUp(t *testing.T) {
+	const learner = 7
+	route := &pb.Route{LeaderNodeId: 1, Shard: &pb.ShardDescriptor{
+		Replicas: []*pb.ReplicaDescriptor{{Id: 1}, {Id: 2}, {Id: 3}, {Id: learner, Role: pb.ReplicaRole_REPLICA_ROLE_LEARNER}},
+	}}
+	for _, nodes := range []upNodes{{6, learner}, {learner}} {
+		node, isDirect := new(Call).SelectTarget(Segment{Route: route}, nodes)
+		require.Equal(t, nodes[0], node)
+		require.False(t, isDirect)
+	}
+}
