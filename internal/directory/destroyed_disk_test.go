@@ -71,6 +71,26 @@ func TestFifthVoterIsRemovedOnlyIfFiveNodesNeverRanTogether(t *testing.T) {
 	}
 }
 
+func TestFiveVotersRemainIfTheDirectorysLeaderIsLostAsTheyForm(t *testing.T) {
+	cluster := newTestCluster(t, 4, directory.Tuning{})
+	lost := cluster.getDirectoryLeader()
+	via := cluster.nodes[int(lost.id)%4]
+	registration, failure := await(cluster, via, func(done func(*directory.Registration, *pb.Error)) {
+		via.Directory.Register("token-4", "address-4", getZone(4), directory.CurrentVersion, done)
+	})
+	require.Nil(t, failure)
+	cluster.createNode(nil, registration.Seed)
+	cluster.restartNodes(cluster.nodes[4])
+	cluster.waitUntil("the fifth node has a replica", time.Minute, cluster.nodes[4].Store.HasReplicas)
+	cluster.killNodes(lost)
+	cluster.world.RunFor(30 * time.Second)
+	require.Nil(t, cluster.setNodeState(lost.id, pb.NodeState_NODE_STATE_DESTROYED))
+	cluster.world.RunFor(time.Minute)
+	for _, descriptor := range cluster.listDescriptors() {
+		require.Len(t, descriptor.Replicas, 5)
+	}
+}
+
 func TestFiveVotersRemainAfterAnAddressWasReused(t *testing.T) {
 	cluster := newTestCluster(t, 4, directory.Tuning{})
 	via, moved := cluster.nodes[0], cluster.nodes[3]

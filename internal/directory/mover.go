@@ -81,7 +81,7 @@ func (mover *mover) runTick() {
 	if mover.preSplit != nil && now > mover.preSplit.requestTime+preSplitTimeout {
 		mover.preSplit = nil
 	}
-	if !mover.isPlanning && mover.hasAllReports() && (now >= mover.nextPlanTime || mover.preSplit.isRunning()) {
+	if !mover.isPlanning && mover.hasAllReports() && !mover.isCountingNodes() && (now >= mover.nextPlanTime || mover.preSplit.isRunning()) {
 		mover.startPlan(now)
 	}
 }

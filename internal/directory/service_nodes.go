@@ -31,25 +31,33 @@ func (service *service) registerNode(transaction *transaction, request *director
 	return &directorypb.ServiceResponse{NodeId: uint32(id)}
 }
 
-// recordFiveNodes tells a cluster that has grown to five nodes from one of four that has replaced a disk. A node that
+// hasFiveNodes tells a cluster that has grown to five nodes from one of four that has replaced a disk. A node that
 // reports after the latest registration existed at it.
-func (service *service) recordFiveNodes() {
-	if !service.catalog.getCluster().GetIsSmall() {
-		return
-	}
+func (service *service) hasFiveNodes() bool {
 	nodeCount := 0
 	for _, state := range service.nodes {
 		if state.summary != nil && state.reportTime > service.registrationTime {
 			nodeCount++
 		}
 	}
-	if nodeCount >= placement.ReplicationFactor {
+	return nodeCount >= placement.ReplicationFactor
+}
+
+func (service *service) recordFiveNodes() {
+	if service.catalog.getCluster().GetIsSmall() && service.hasFiveNodes() {
 		service.update(func(transaction *transaction) {
 			if transaction.getCluster().IsSmall {
 				transaction.editCluster().IsSmall = false
 			}
 		})
 	}
+}
+
+// isCountingNodes holds until every running node has had its turn to report after a registration, and the result is stored.
+// A fifth voter waits for that, because the next service may not see five nodes.
+func (service *service) isCountingNodes() bool {
+	endTime := service.registrationTime + service.getReportTimeout()/2
+	return service.catalog.getCluster().GetIsSmall() && (service.options.Loop.GetMonotonicTime() < endTime || service.hasFiveNodes())
 }
 
 func (service *service) setNodeState(transaction *transaction, request *pb.SetNodeStateRequest) *pb.Error {
