@@ -142,7 +142,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
-| [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
@@ -170,10 +169,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [After a recovery of the directory, a rerun removed newer rows](bug-recovered-directory-loses-names.md) | partly fixed |
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
-| [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
+| [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | unfixable |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
@@ -203,11 +202,13 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [One recovery gave up a split and also recovered its child](bug-child-survives-given-up-split.md) | fixed |
 | [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
 | [After a `recover`, Go clients could freeze a shard's route](bug-client-stuck-after-recover.md) | fixed |
+| [A node that started with its clock after the year 2157 hung once the clock was corrected](bug-clock-after-2157.md) | fixed |
 | [A long round trip gave no clock reference](bug-clock-round-trip.md) | fixed |
 | [The console shows old, missing or wrong information](bug-console-false-reports.md) | fixed |
 | [The copy of a damaged log left no room to catch up](bug-copy-fills-disk.md) | fixed |
 | [A corrupt child of a given-up split was never removed](bug-corrupt-child-remains.md) | fixed |
 | [A corrupt replica is never rebuilt on a disk that cannot hold it twice](bug-corrupt-rebuild-space.md) | fixed |
+| [An overdue receipt did not name the node that kept restarting](bug-crash-loop-receipt.md) | fixed |
 | [Cutoffs waited behind the large writes of their connection](bug-cutoff-behind-writes.md) | fixed |
 | [A damaged replica made an earlier recovery replace a later one](bug-damaged-replica-changes-history.md) | fixed |
 | [`debug` commands failed on a read-only mount](bug-debug-read-only-mount.md) | fixed |
@@ -251,9 +252,11 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Three wrong clocks of a large cluster set a restarted node's time](bug-first-clocks-of-large-cluster.md) | fixed |
 | [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
 | [Five voters became four after an address was reused](bug-five-voters-shrink.md) | fixed |
+| [Five new voters became four if the directory's leader was lost at once](bug-five-voters-shrink-early.md) | fixed |
 | [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [The simulation expected a former sole voter to start on an old disk by itself](bug-former-sole-voter-restored.md) | fixed |
+| [The Go client stopped forwarding through its endpoint while a shard had a learner](bug-forwarding-stops-during-move.md) | fixed |
 | [Point deletes on full disks pause the applies, and then nothing can free space](bug-full-disk-apply-pause.md) | fixed |
 | [A full leader hands over although no quorum has space, and latest reads stop](bug-full-disk-handover.md) | fixed |
 | [A node could not start if its manifest was larger than its free space](bug-full-disk-manifest-restart.md) | fixed |
@@ -299,15 +302,18 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The undo's own writes could time out unnoticed](bug-import-undo-unknown-outcome.md) | fixed |
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
 | [One crash right after `init` stopped the new cluster](bug-init-one-founder.md) | fixed |
+| [A command that waited for standard input ignored its first signal](bug-interrupt-at-prompt-ignored.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
 | [One shard's snapshot removed the kept files of all shards](bug-kept-files-removed-for-another-shard.md) | fixed |
 | [A large log truncated the kept log of a corrupt replica](bug-kept-log-truncated-for-size.md) | fixed |
+| [A recovery that lost nothing marked acknowledged purges `given_up`](bug-kept-purges-given-up.md) | fixed |
 | [One cut link between a leader and a follower stops erasure](bug-known-cut-link.md) | fixed |
 | [A paused node that resumed after its copy had served lost a write](bug-known-duplicate-directory.md) | fixed |
 | [Ambiguous flags and variables ran the wrong purge](bug-known-flag-handling.md) | fixed |
 | [A failed change of seals, or purge with a seal, was partly applied](bug-known-partial-seal.md) | fixed |
 | [Emptied founders created a second cluster](bug-known-second-cluster.md) | fixed |
+| [The rerun of a named batch with many puts never got its result](bug-large-named-rerun-timeout.md) | fixed |
 | [After a recovery, placement allocated memory for every skipped node ID](bug-large-node-id-memory.md) | fixed |
 | [On a small disk, puts are refused before the disk alert fires](bug-late-disk-alert.md) | fixed |
 | [Just after a split, a purge passed the size limit](bug-limit-after-split.md) | fixed |
@@ -332,6 +338,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The Node.js example fixed its cutoff seconds late](bug-node-late-cutoff.md) | fixed |
 | [A Node.js purge with the default cutoff succeeded under the name of a retention purge](bug-node-named-rerun.md) | fixed |
 | [The Node.js example wrote to another cluster](bug-node-other-cluster.md) | fixed |
+| [The Node.js example repeated a batch above 17 MiB, and reported an unknown outcome](bug-node-oversized-batch.md) | fixed |
+| [The Node.js example kept failing after a long outage had ended](bug-node-reconnect-backoff.md) | fixed |
 | [The Node.js example decoded string keys as base64](bug-node-string-bounds.md) | fixed |
 | [A former leader of the directory expired names by an old retention](bug-old-retention-expires-names.md) | fixed |
 | [One flipped bit kept a node on a tight disk down](bug-one-bit-refuses-start.md) | fixed |
@@ -343,15 +351,20 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Connections without a certificate made a TLS node exit](bug-peer-prefix-descriptors.md) | fixed |
 | [A pending sequence applied again with another ID timestamp](bug-pending-sequence-reuse.md) | fixed |
 | [Calls for an unavailable shard delayed those for healthy shards](bug-permit-starvation.md) | fixed |
+| [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | fixed |
 | [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
 | [A shard without a quorum delayed the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | fixed |
 | [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
 | [The Go client sent holds and seals to another cluster](bug-purge-calls-other-cluster.md) | fixed |
 | [A purge name in the form of a purge ID reported the erasure of another purge](bug-purge-name-read-as-id.md) | fixed |
 | [purge wait gave up if it started during an outage](bug-purge-wait-outage.md) | fixed |
+| [After a certificate renewal, an idle Python client's purge failed at once](bug-python-cutoff-after-renewal.md) | fixed |
+| [With TLS, the Python client could not use an endpoint of the form `dns:///host:port`](bug-python-endpoint-scheme.md) | fixed |
 | [Bad Python arguments raised foreign errors](bug-python-foreign-errors.md) | fixed |
 | [A Python purge of many spans got a late cutoff](bug-python-late-cutoff.md) | fixed |
+| [Python's retention call failed for a cutoff before 2020](bug-python-long-retention.md) | fixed |
 | [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
+| [The Python client never finished a slow call if it had many endpoints](bug-python-slow-call-repeated.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
 | [A receipt omitted the hold that delayed it](bug-receipt-omits-hold.md) | fixed |
 | [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](bug-recover-named-purge-not-repeated.md) | fixed |
@@ -368,7 +381,9 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [One cut link between the directory's leader and a shard's leader blocks that shard's repair](bug-repair-order-unrelayed.md) | fixed |
 | [Every change of the directory's leader restarts the repair delay](bug-repair-timer-reset.md) | fixed |
 | [The replacement of a conflicting recovery was lost if every node restarted](bug-replacement-lost-at-restart.md) | fixed |
+| [A shard refuses all writes after many clients had clocks that were ahead](bug-request-threshold-ahead.md) | fixed |
 | [`purge wait --require-empty` reported a read error as rows](bug-require-empty-error.md) | fixed |
+| [The failed rerun of a named purge reported a cutoff that it did not use](bug-rerun-hint-later-cutoff.md) | fixed |
 | [The rerun of a named purge with an unknown outcome took a later cutoff](bug-rerun-later-cutoff.md) | fixed |
 | [A restart between the snapshots of a parent and its child made the child Unproven](bug-restart-between-split-snapshots.md) | fixed |
 | [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](bug-restart-forgets-corruption.md) | fixed |
@@ -381,6 +396,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [`role list` printed old roles without a warning](bug-role-list-unconfirmed.md) | fixed |
 | [Roles of 100 KB stopped the cluster](bug-role-policy-expansion.md) | fixed |
 | [A route refresh deadlocked the Go client](bug-route-refresh-deadlock.md) | fixed |
+| [After a `recover`, a Go client whose user lost `monitor` accepted no further route](bug-routes-frozen-without-monitor.md) | fixed |
 | [Latest scans stay 35 times slower once the deletion vectors outgrow the scan cache](bug-scan-cache-thrashing.md) | fixed |
 | [A neighbor's removals of seals starved every purge with a seal](bug-seal-fence-starvation.md) | fixed |
 | [A contended change of seals timed out](bug-seal-retry-livelock.md) | fixed |
@@ -391,6 +407,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | fixed |
+| [A purge of large, very compressible values passed the size limit](bug-size-limit-compressible.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
@@ -417,6 +434,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [`if_timestamp` passes against the winner of a tie](bug-tie-lost-update.md) | fixed |
 | [A quoted tuple element merged keys that are not UTF-8](bug-tuple-invalid-text.md) | fixed |
 | [Large unary requests were buffered without limit](bug-unary-receive-memory.md) | fixed |
+| [No critical alert fired for a shard with three full disks](bug-unavailable-no-alert.md) | fixed |
 | [An import's undo deleted the rows of a finished import](bug-undo-deletes-finished-import.md) | fixed |
 | [An import's undo outlasted the history](bug-undo-outlasts-history.md) | fixed |
 | [An import repeated its undo for every retention purge](bug-undo-repeats-for-retention.md) | fixed |
