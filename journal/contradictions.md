@@ -6,7 +6,7 @@ slip, or if a bug's entry shows that it cannot be kept. The states are model-lab
 | Topic | The two statements | State |
 |---|---|---|
 | Overlapping tombstones | Reads are under 10 times slower; some are up to 3,000 times slower | **Open:** [first scans and varying timestamps](bug-overlap-read-latency.md). The promise stands. [A small cache](bug-scan-cache-thrashing.md) and [`written_after`](bug-written-after-latency.md) are fixed. |
-| Clocks | No answer depends on one; the order across shards, request IDs and the history do | **Open:** [scan order](bug-known-scan-order.md), [history](bug-clock-step-shortens-history.md), [request IDs](bug-request-threshold-ahead.md). The promise stands. [Two wrong clocks](bug-minority-clocks.md) and [receipts](bug-unpublished-receipt-denied.md) are fixed. |
+| Clocks | No answer depends on one; the order across shards, request IDs and the history do | **Open:** [scan order](bug-known-scan-order.md), [history](bug-clock-step-shortens-history.md). The promise stands. [Two wrong clocks](bug-minority-clocks.md), [request IDs](bug-request-threshold-ahead.md) and [receipts](bug-unpublished-receipt-denied.md) are fixed. |
 | Retried batches | One applies once; an ID with another home shard is a new write | **Open:** [a reused ID](bug-reused-request-id.md). [A pending sequence](bug-pending-sequence-reuse.md) is fixed. A call without an ID, or from another user, is no retry. |
 | Erasure deadline | 24 hours without condition; holds, silent nodes and restored disks delay it | **Open:** [outages](bug-erasure-late-after-outage.md), [unrelated nodes](bug-unrelated-failure-delays-erasure.md), [restored disks](bug-unreported-restored-disk.md). A hold delays it by design, and [free blocks](../docs/purges.md#erasure) are not covered. |
 | Start of a cutoff | Fixed as the command starts; fixed once connected, or with a seal at the commit | Resolved by [counting from the start](bug-cli-dial-cutoff.md). Slip corrected: the pages name the exception for `--seal`. The command's help does not. |

@@ -8,43 +8,33 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Lead | Where |
 |---|---|
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
-| `role list` prints the node's old copy, without a warning, if the directory does not answer. | `access/changes.go` |
-| A recovery of the directory loses the names of purges, so a rerun removes newer rows. | `purge/named.go` |
-| The old limits of purges apply after a crash right after `purge settings`, while the directory is down. Seen once. | `purge/settings.go` |
-| `--max-shards` counts a node's old routes. | `purge/limits.go` |
-| An old manifest with an earlier replica ID drops the newer log without recording a loss. | `store/` |
-| The snapshot of a deposed leader of another epoch replaces a kept log. | `store/kept_log.go` |
-| One timestamp far ahead of the clocks ends the ordering of a client's later writes. | `/client/write.go` |
+| Copies of a disk from a joint configuration, or from a growth behind a partition, complete a former quorum. | `replica/small_shards.go` |
 
 ## Could crash, hang or break another promise
 
 | Lead | Where |
 |---|---|
-| With 10,001 shards on five nodes, all were unavailable 50 s after a restart. Seen at `128b67c`, on four busy cores. | `store/store.go` |
+| With 10,001 shards on five nodes, all were unavailable 50 s after a restart. Seen at `128b67c`, on four busy cores, and for two minutes at `b80e273`, at a load average of 120. 2,000 shards restarted in 2 s. | `store/store.go` |
 | `TestDegradedNodesCostAlmostNothing`, with a link of 18 kB/s, had a write of 1.4 s against its limit of 1 s. Seen in 1 of 100 seeds, at an intermediate commit. | `simulation/latency_targets_test.go` |
 | A replica that is installing a snapshot while another shard's loss is recorded starts Unproven. | `store/data_loss.go` |
-| Two full or stopped nodes leave a shard unrepaired beside a free node. Seen in a unit test at `128b67c`. | `placement/plan.go` |
 | A learner is cancelled and restarted in a loop, if its shard's reported size is too low. | `placement/plan.go` |
-| Writes to the directory skip the disk check, so they can use up the reserve. | `replica/admission.go` |
 | `GetPurge` of an erased purge writes a row, so it fails while the directory takes no writes. | `purge/erasure_time.go` |
 | The addresses that restarted members have given never expire. | `server/member_addresses.go` |
-| The check of a server's certificate breaks Python endpoints of the form `dns:///`. | `/clients/python/src/tidemark/_endpoint.py` |
 | The unit keeps systemd's default start limit, so five quick failures, as with a late volume, end its restarts. | `/packaging/tidemark.service` |
 | Names of holds and purges are shared by the cluster, so one tenant can take another's first. | `purge/holds.go` |
 | A gRPC connection that stalls within a message keeps its bytes after it has lost its slot. | `server/inbound.go` |
 | `countOperations` ignores lists inside list elements, which only `Recover` has. | `server/operation_count.go` |
-| A node that has confirmed its catalog, and is cut off before it learns of a move, keeps an unverified replica until it reconnects. Two old disks could complete the former group. | `simulation/absent_files.go` |
 | A removal that arrives while an existing replica installs a snapshot waits for the next report. | `store/snapshot_receiver.go` |
-| After a recovery, a client that loses `monitor` may keep its routes with a lineage for good. | `security/routes.go` |
 | A move that was stuck for eight minutes grew the directory to 22 MiB, and its calls timed out. Seen once. | `directory/` |
-| On nearly full disks a purge times out, or exits with 4, instead of returning `DISK_FULL`. Seen, also at `c2d327b`. | `purge/` |
 | After repeated pauses of one leader, purges of two shards get `CUTOFF_TIMEOUT` for over 1.5 s. Seen on a busy machine, also at `c2d327b`. | `coordinator/cutoff.go` |
 | `demo` failed once with `CUTOFF_TIMEOUT` as it killed a leader, on an overloaded machine. In 72 further runs there it passed, and that purge took as long as at `c2d327b`. | `cli/demo.go` |
 | After a slow rebuild and a change of leader, the new leader sends a second full snapshot. Seen in a simulated cluster. | `store/snapshot_sender.go` |
 | After a long stall of all disks, `node drain` said that a node can be stopped while it still led. Seen once. | `directory/drain.go` |
 | The skipped spans of a replica outgrow a log segment. | `store/skipped_splits.go` |
+| Nodes of 64 MiB with 100 shards lagged and refused puts for over a minute after their faults. Seen once, at a load average of 120. | `replica/lag.go` |
+| A receipt expires while a restored disk holds its rows. | `purge/retention.go` |
+| The Go client counts learners when it decides to refresh addresses. | `/client/probes.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/maintenance.go` |
-| The rerun of a named batch near the size limit never finishes. | `purge/named.go` |
 
 ## Remainders without a test
 
@@ -52,14 +42,10 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 |---|---|
 | A follower that is slower than the load [receives snapshots for ever](bug-snapshot-needs-disk-space.md). | `store/snapshot_sender.go` |
 | Large kept logs, and those on a node with kept files, still [pin other shards' purged rows](bug-kept-log-delays-erasure.md). | `store/maintenance.go` |
-| [Kept files](bug-absent-file-erases-log.md) are deleted without a message when a leader's snapshot does not fit, even if another shard needs them. | `store/last_copy.go` |
-| The replacement of a [conflicting recovery](bug-recovery-conflict-unresolved.md) is lost if every node that knows it restarts before a leader logs it. | `replica/epochs.go` |
 | A cross-shard purge that is in progress during a recovery can be [`given_up`](bug-recover-named-purge-not-repeated.md) although it completed. | `purge/` |
 | With fewer than three founders, one wrong clock [delays erasure](bug-erasure-late-after-outage.md). | `liveness/median_clock.go` |
 | Seals and the stored results of writes [have no bound in memory](bug-known-tombstone-memory.md). | `store/state_memory.go` |
 | Two recoveries [get the same epoch](bug-epoch-wrong-clock.md), or assign [the same node ID](bug-recovery-conflict-unresolved.md), by chance. | `store/given_up.go` |
-| `GetPurge` names the holds that delay a purge [from an unconfirmed copy](bug-stale-hold-list.md). | `purge/erasure.go` |
-| Python credentials that `load_credentials` did not make [accept any common name](bug-server-name-unchecked.md). | `/clients/python/src/tidemark/_endpoint.py` |
 | A panic [loses the queued log records](bug-blocked-standard-error.md). | `cli/log_writer.go` |
 | Eight chaos scenarios beside `many-clients` [missed a limit on time](../docs/testing.md#results), and have not been measured since the fixes. | `chaos/` |
 
@@ -71,7 +57,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | The exhaustive check has [no epochs, lineages or removal of a voter](bug-rejoin-check-bounds.md). | `replica/rejoin/exhaustive_test.go` |
 | The chaos scenarios with corrupt files have run only in their short forms since the fixes for volumes. | `chaos/` |
 | No recovery ran with wrong clocks. | `/audit/` |
-| A sole node's upgrade from 0.1.0, and Python and Node.js tenants after a recovery | `cli/`, `/clients/` |
-| Torn sectors on real devices, real errors of clocks, and a real snapshot of a virtual machine | `raftlog/` |
+| The console under mutual TLS; `verify` and `purge wait` when their only endpoint fails | `server/`, `cli/` |
+| Torn sectors on real devices, and a real snapshot of a virtual machine | `raftlog/` |
 | The systemd unit and the Kubernetes manifest, under systemd and Kubernetes | `/packaging/` |
 | The arguments that a bug is [unfixable](README.md#bugs) have had one further reader, a model, and no formal check. | `/journal/` |
