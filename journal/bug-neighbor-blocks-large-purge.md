@@ -32,4 +32,4 @@ The tester's purge now succeeds on real processes.
 `TestPreviewRefusesAPurgeThatExceedsTheTombstoneBudget` in `internal/simulation`. The last now uses long bounds, because its 17 short spans are accepted.
 
 **Cost:** The [bound on memory](bug-known-tombstone-memory.md) is looser. Each user can exceed it by its part and one purge, and again under each new leader, because the charges are
-only in memory. Purges of up to 128 KiB have no bound. The large purges of one user share one quota, even if they belong to several of its customers.
+only in memory. Purges of up to 128 KiB had no bound, which [a later fix](bug-short-spans-exceed-memory.md) restored. The large purges of one user share one quota, even if they belong to several of its customers.

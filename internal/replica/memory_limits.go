@@ -1,21 +1,14 @@
 package replica
 
 import (
-	"slices"
-	"strings"
-
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
-	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/keyspan"
 	"github.com/wilvane/tidemark/internal/shard/shardpb"
-	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 const (
 	// maxExemptSpanCount is the number of range deletes that a write may always have, so that deletion stays possible.
 	maxExemptSpanCount = 16
-	// maxExemptTombstoneBytes exempts more spans with short bounds. It is half of what maxExemptSpanCount spans can take.
-	maxExemptTombstoneBytes = 128 << 10
 	// tombstoneOverheadBytes estimates the memory of a tombstone without its bounds.
 	tombstoneOverheadBytes = 200
 )
@@ -26,16 +19,8 @@ type MemoryLimits struct {
 	CrossShardOperationCount int
 	// TombstoneBytes is the memory of the shard's tombstones from which large purges are refused.
 	TombstoneBytes int64
-	// UserTombstoneBytes is what each user's large purges may take regardless of TombstoneBytes, so that no user blocks another.
+	// UserTombstoneBytes is what each user's large purges, up to each size class, may take regardless of TombstoneBytes, so that no user blocks another.
 	UserTombstoneBytes int64
-}
-
-// largePurge is a write above both exemptions that the replica has admitted as the leader. It is only in memory.
-type largePurge struct {
-	id        tombstone.RequestID
-	user      string
-	byteCount int64
-	timestamp hlc.Timestamp
 }
 
 // SetMemoryLimits replaces the replica's limits.
@@ -50,7 +35,7 @@ func EstimateLargePurgeBytes(spans []*pb.Span, region keyspan.Span) (byteCount i
 			byteCount += int64(tombstoneOverheadBytes + len(span.Start) + len(span.End))
 		}
 	}
-	if spanCount <= maxExemptSpanCount || byteCount <= maxExemptTombstoneBytes {
+	if spanCount <= maxExemptSpanCount {
 		return 0
 	}
 	return byteCount
@@ -71,10 +56,7 @@ func (replica *Replica) checkMemoryLimits(request *pb.WriteRequest, isCrossShard
 	}
 	byteCount, failure := replica.CheckTombstoneMemory(request)
 	if byteCount > 0 && failure == nil {
-		replica.largePurges = append(replica.largePurges, largePurge{
-			id: shardpb.ConvertRequestID(request.Id), user: strings.Clone(request.Purge.GetPrincipal()), byteCount: byteCount,
-			timestamp: replica.host.Clock.GetPhysicalTime(),
-		})
+		replica.largePurges.addPurge(shardpb.ConvertRequestID(request.Id), request.Purge.GetPrincipal(), byteCount, replica.host.Clock.GetPhysicalTime())
 	}
 	return failure
 }
@@ -86,22 +68,17 @@ func (replica *Replica) CheckTombstoneMemory(request *pb.WriteRequest) (byteCoun
 	if limits.TombstoneBytes == 0 || byteCount == 0 {
 		return 0, nil
 	}
-	droppedThrough, userBytes := tree.GetTombstonesDroppedThrough(), int64(0)
-	replica.largePurges = slices.DeleteFunc(replica.largePurges, func(purge largePurge) bool { return purge.timestamp <= droppedThrough })
-	for _, purge := range replica.largePurges {
-		if request.Id != nil && purge.id == shardpb.ConvertRequestID(request.Id) {
-			byteCount = 0 // An earlier attempt is charged.
-		} else if purge.user == request.Purge.GetPrincipal() {
-			userBytes += purge.byteCount
-		}
+	replica.largePurges.expirePurges(tree.GetTombstonesDroppedThrough())
+	userBytes := replica.largePurges.sumUserBytes(request.Purge.GetPrincipal(), byteCount)
+	if request.Id != nil && replica.largePurges.chargedIDs[shardpb.ConvertRequestID(request.Id)] {
+		userBytes, byteCount = userBytes-byteCount, 0 // An earlier attempt is charged.
 	}
 	if usedBytes, _ := tree.EstimateTombstoneBytes(); usedBytes >= limits.TombstoneBytes && userBytes > limits.UserTombstoneBytes {
 		return 0, pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"the write has %d range deletes, above the limit of %d, or %d bytes of tombstones, that applies while the range tombstones of shard %d "+
+			"the write has %d range deletes, above the limit of %d that applies while the range tombstones of shard %d "+
 				"take %d bytes of the %d that --memory leaves them on node %d, and this user's large purges %d bytes of them; "+
 				"merge the spans, or send fewer in each write",
-			len(request.RangeDeletes), maxExemptSpanCount, maxExemptTombstoneBytes, replica.shardID, usedBytes, limits.TombstoneBytes,
-			replica.host.Node, userBytes)
+			len(request.RangeDeletes), maxExemptSpanCount, replica.shardID, usedBytes, limits.TombstoneBytes, replica.host.Node, userBytes)
 	}
 	return byteCount, nil
 }

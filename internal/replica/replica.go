@@ -70,7 +70,7 @@ type Replica struct {
 	onStopped func()
 
 	memoryLimits MemoryLimits
-	largePurges  []largePurge
+	largePurges  purgeCharges
 }
 
 // Open returns the replica of machine, whose state must be its last checkpoint. It does nothing

@@ -69,3 +69,35 @@ func TestSmallPurgesOfOneTenantDoNotBlockAnotherTenantsLargePurge(t *testing.T) 
 	require.ErrorContains(t, sendPurge("acme", 50, boundBytes), "50 range deletes, above the limit of 16", "both tenants are one user")
 	require.Nil(t, sendPurge("beta", 500, 0), "short bounds are exempt")
 }
+
+func TestPurgesOfShortSpansStayWithinTheNodesMemory(t *testing.T) {
+	const memoryBytes, purgeCount = 2 << 20, 40
+	cluster := startTestClusterWithMemory(t, 5, memoryBytes)
+	cutoff, leader := cluster.put("a", "value"), cluster.waitForLeader()
+	sendPurge := func(spanCount int) *pb.Error {
+		request := cluster.makePut("a", "")
+		request.Write.Mutations, request.Write.Cutoff = nil, cutoff
+		for spanIndex := range spanCount {
+			prefix := fmt.Appendf(nil, "tenant-%05d/channel-%04d/", request.Write.Id.Sequence, spanIndex)
+			request.Write.RangeDeletes = append(request.Write.RangeDeletes, pb.NewSpan(keyspan.FromPrefix(prefix)))
+		}
+		failure := cluster.sendRequest(leader, request, 5*time.Second).Error
+		cluster.world.RunFor(100 * time.Millisecond)
+		return failure
+	}
+	// Smaller purges pass after the refusal of larger ones, but only up to their own reserve.
+	for _, spanCount := range []int{500, 100, 17} {
+		require.Nil(t, sendPurge(spanCount))
+		var failure *pb.Error
+		for range purgeCount {
+			failure = sendPurge(spanCount)
+		}
+		require.ErrorContains(t, failure, "above the limit of 16", "%d spans", spanCount)
+	}
+	require.Less(t, leader.store.GetStats().TombstoneBytes, int64(memoryBytes/2))
+	require.Nil(t, sendPurge(16), "a small purge is exempt")
+
+	cluster.world.RunFor(time.Minute) // The tombstones are dropped by the erasure deadline.
+	cutoff = cluster.put("a", "value")
+	require.Nil(t, sendPurge(500))
+}
