@@ -274,6 +274,14 @@ func (named *namedWrite) sendWrite() {
 // handleAnswer continues after the write was sent. A leader does not record its refusal, so another attempt with the
 // same ID could still commit. The name is therefore freed only once that ID is cancelled.
 func (named *namedWrite) handleAnswer(answer *pb.Response) {
+	respondWithClaimKept := func(reason string) {
+		named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"%s; the name %q keeps this run's cutoff: %s", answer.Error.Message, named.name, reason))
+	}
+	if answer.Error.GetCode() == pb.ErrorCode_ERROR_CODE_OVERLOADED && !named.claim.IsInherited {
+		respondWithClaimKept("a retry can complete the run")
+		return
+	}
 	if !isUnrecordedRefusal(answer.Error.GetCode()) || named.claim.IsInherited {
 		named.handleResult(answer)
 		return
@@ -281,8 +289,7 @@ func (named *namedWrite) handleAnswer(answer *pb.Response) {
 	named.service.options.Coordinator.CancelWrite(named.makeWrite(named.claim), func(result *pb.Response, failure *pb.Error) {
 		switch {
 		case failure != nil:
-			named.respondIfFailed(pb.NewError(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"%s; the name %q keeps this run's cutoff: %s", answer.Error.Message, named.name, failure.Message))
+			respondWithClaimKept(failure.Message)
 		case result.Error.GetCode() == pb.ErrorCode_ERROR_CODE_ABORTED:
 			named.replaceClaim(&purgepb.Claim{}, func() { named.respond(answer) })
 		default:
@@ -291,10 +298,11 @@ func (named *namedWrite) handleAnswer(answer *pb.Response) {
 	})
 }
 
+// isUnrecordedRefusal excludes OVERLOADED: the client retries that, and a later attempt may end with an unknown outcome.
 func isUnrecordedRefusal(code pb.ErrorCode) bool {
 	return slices.Contains([]pb.ErrorCode{
 		pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.ErrorCode_ERROR_CODE_STALE_FENCE,
+		pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_STALE_FENCE,
 	}, code)
 }
 

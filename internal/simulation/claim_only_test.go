@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
+	"github.com/wilvane/tidemark/internal/coordinator/coordinatorpb"
 )
 
 func makeClaimOnly(write *pb.WriteRequest) *pb.WriteRequest {
@@ -45,5 +47,33 @@ func TestRefusalAfterAClaimOnlyFreesTheName(t *testing.T) {
 		claim.Purge.AllowLarge, write.Purge.AllowLarge = true, true
 		require.Equal(scenario.t, pb.ErrorCode_ERROR_CODE_ABORTED, scenario.serveWrite(gateway, claim).Error.GetCode(), "a delayed duplicate")
 		scenario.requireFreeName(gateway, write, 1)
+	})
+}
+
+func TestOverloadAfterAClaimKeepsTheCutoff(t *testing.T) {
+	const forwardingLimit = 4096
+	runNamedScenario(t, func(scenario *scenario, gateway *machine) {
+		t, write := scenario.t, scenario.makePurge("job", 1, 2)
+		write.Cutoff = scenario.servePut(gateway, 1)
+		require.Nil(t, scenario.serveWrite(gateway, makeClaimOnly(write)).Error)
+		isBlocked := true
+		scenario.dropShardRequests(func(request *coordinatorpb.ShardRequest) bool {
+			return isBlocked && !request.IsDirectory && request.Request.GetGet() != nil
+		})
+		gateway.process.Post(func() {
+			for index := range forwardingLimit {
+				gateway.node.Coordinator.Serve(&pb.Request{Get: &pb.GetRequest{Key: makeKey(index % scenario.keyCount)}}, func(*pb.Response) {})
+			}
+		})
+		write.Id.Sequence++
+		failure := scenario.serveWrite(gateway, write).Error
+		require.ErrorContains(t, failure, "is forwarding")
+		isBlocked = false
+		scenario.runFor(30 * time.Second)
+
+		scenario.servePut(gateway, 2)
+		require.Equal(t, write.Cutoff, scenario.serveWrite(gateway, scenario.makePurge("job", 1, 2)).Write.GetCutoff())
+		require.True(t, scenario.hasRow(gateway, 2))
+		require.Equal(t, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, failure.Code, "a refused call has changed nothing")
 	})
 }
