@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sort"
 
@@ -86,6 +85,14 @@ func (group *Group) writeRecord(record *Record, entries []raft.Entry, lowestTime
 		batch.buffer = appendEntry(batch.buffer, entry)
 		offset := int(batch.getEnd()) - len(entry.Data)
 		group.addSlot(batch.segment, RecordEntry{entry.Term, offset, entry.Data})
+	}
+	group.finishRecord(batch, entries, lowestTimestamp)
+}
+
+// finishRecord caches and counts the entries of the last record in batch.
+func (group *Group) finishRecord(batch *batch, entries []raft.Entry, lowestTimestamp hlc.Timestamp) {
+	log := group.log
+	for _, entry := range entries {
 		log.stats.CacheBytes += getCacheCost(entry)
 	}
 	group.cache = append(group.cache, entries...)
@@ -182,19 +189,38 @@ func (group *Group) Rewrite(getWatermark func(raft.Entry, hlc.Timestamp) hlc.Tim
 	if len(group.slots) == 0 {
 		return
 	}
-	entries, err := group.GetEntries(group.baseIndex+1, group.GetLastIndex()+1, math.MaxInt)
-	if err != nil {
-		return // GetEntries has reported it.
+	// The group may be a large part of the node's memory, so the batch holds the only copy, and the cache refers to it.
+	const readBytes = 1 << 20
+	log, lastIndex, lowestTimestamp := group.log, group.GetLastIndex(), hlc.MaxTimestamp
+	record := Record{Key: group.key, State: group.state, PreviousIndex: group.baseIndex, PreviousTerm: group.baseTerm}
+	batch, header := log.getOpenBatch(), appendRecordHeader(nil, &record, len(group.slots))
+	batch.reserveBytes(len(header) + group.GetEntryBytes(0, lastIndex+1) + int(log.getBlockBytes()))
+	buffer := append(batch.buffer, header...)
+	copies, offsets := make([]raft.Entry, 0, len(group.slots)), make([]int, 0, len(group.slots))
+	for len(copies) < len(group.slots) {
+		entries, err := group.GetEntries(group.baseIndex+1+uint64(len(copies)), lastIndex+1, readBytes)
+		if err != nil {
+			return // GetEntries has reported it.
+		}
+		for _, entry := range entries {
+			segmentTimestamp := log.getSegment(group.slots[len(copies)].segment).own.lowestTimestamp
+			lowestTimestamp = min(lowestTimestamp, max(segmentTimestamp, getWatermark(entry, segmentTimestamp)))
+			buffer = appendEntry(buffer, entry)
+			start := len(buffer) - len(entry.Data)
+			entry.Data = slices.Clip(buffer[start:])
+			copies, offsets = append(copies, entry), append(offsets, int(batch.offset)+start)
+		}
 	}
-	lowestTimestamp := hlc.MaxTimestamp
-	for index, location := range group.slots {
-		segmentTimestamp := group.log.getSegment(location.segment).own.lowestTimestamp
-		lowestTimestamp = min(lowestTimestamp, max(segmentTimestamp, getWatermark(entries[index], segmentTimestamp)))
-	}
-	group.log.stats.RewrittenCount += uint64(len(entries))
 	syncedIndex := group.GetSyncedIndex()
-	group.Append(slices.Clone(entries), group.state, lowestTimestamp)
+	batch.buffer, batch.isShared = buffer, true
+	group.applyRecordHeader(&record)
+	for index, entry := range copies {
+		group.addSlot(batch.segment, RecordEntry{entry.Term, offsets[index], entry.Data})
+	}
+	group.finishRecord(batch, copies, lowestTimestamp)
 	group.rewrittenIndex = syncedIndex
+	log.stats.RewrittenCount += uint64(len(copies))
+	log.Sync(func() { group.ReleaseCache(lastIndex) })
 }
 
 // Remove deletes the group, durably with the next write. It must not be appended to afterwards.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -27,4 +28,41 @@ func TestSegmentIsKeptUntilItsRewrittenEntriesAreDurable(t *testing.T) {
 	harness.log.Rotate()
 	harness.world.RunFor(time.Second)
 	require.Equal(t, expected, readAllData(t, harness.restart(0)))
+}
+
+// A kept log can be larger than the write buffers.
+func TestRewriteHoldsOneCopyOfTheEntries(t *testing.T) {
+	const entryCount, entryBytes = 128, 256 << 10
+	harness := newHarness(t, 1)
+	group := harness.restart(0)
+	for range entryCount {
+		harness.appendSynced(group, strings.Repeat("a", entryBytes))
+	}
+	getHeapBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	baseBytes := getHeapBytes()
+	group.Rewrite(getSegmentWatermark)
+	require.Less(t, getHeapBytes()-baseBytes, int64(entryCount*entryBytes*5/4))
+	harness.waitUntilIdle()
+	require.Zero(t, harness.log.GetStats().CacheBytes, "one cached entry keeps the whole copy")
+}
+
+// Raft's messages and the applier keep entries while later batches are written.
+func TestEntriesThatAreReadDuringARewriteDoNotChange(t *testing.T) {
+	harness, expected := newHarness(t, 1), strings.Repeat("a", 100)
+	group := harness.restart(0)
+	harness.appendSynced(group, expected)
+	group.Rewrite(getSegmentWatermark)
+	entries, err := group.GetEntries(1, 2, 0)
+	require.NoError(t, err)
+	actual := entries[0].Data
+	harness.waitUntilIdle()
+	for range 4 {
+		harness.appendSynced(group, strings.Repeat("b", 200))
+	}
+	require.Equal(t, expected, string(actual))
 }

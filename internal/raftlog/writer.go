@@ -55,6 +55,8 @@ type batch struct {
 	err   error
 	// isRetry avoids a direct write, which does not say why it was short.
 	isRetry bool
+	// isShared means that entries refer to buffer, which must not be reused.
+	isShared bool
 	// These are bound once, so that a reused batch allocates nothing.
 	writeTask, finishCallback func()
 	finishWrite               func(error)
@@ -256,7 +258,7 @@ func (log *Log) markDurable(batch *batch) {
 	if len(batch.buffer) > maxFreeBufferBytes/2 {
 		log.largeBufferExpiry = now + largeBufferLifetime
 	}
-	if len(log.freeBatches) < maxFreeBatchCount && (cap(batch.buffer) <= maxFreeBufferBytes || now < log.largeBufferExpiry) {
+	if !batch.isShared && len(log.freeBatches) < maxFreeBatchCount && (cap(batch.buffer) <= maxFreeBufferBytes || now < log.largeBufferExpiry) {
 		log.freeBatches = append(log.freeBatches, batch)
 	}
 }
