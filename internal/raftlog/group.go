@@ -59,6 +59,20 @@ func (group *Group) Append(entries []raft.Entry, state HardState, lowestTimestam
 	group.log.requestWrite()
 }
 
+// ReplaceState is Append for a group that never has entries. It replaces the record of the previous call if that still ends the
+// open batch, so that calls without a Sync take constant space.
+func (group *Group) ReplaceState(state HardState) {
+	batch := group.log.getOpenBatch()
+	if last := batch.lastState; last.group == group && last.end == len(batch.buffer) {
+		batch.buffer = batch.buffer[:last.start]
+	}
+	start, record := len(batch.buffer), group.makeStateRecord(state)
+	batch.buffer = appendRecordHeader(batch.buffer, &record, 0)
+	batch.lastState = stateRecordRange{group, start, len(batch.buffer)}
+	group.applyRecordHeader(&record)
+	group.finishRecord(batch, nil, 0)
+}
+
 // PrefetchTail starts to load the memory that the next Append writes. It has no observable effect.
 func (group *Group) PrefetchTail() {
 	prefetch.LoadSlice(group.slots[max(len(group.slots)-1, 0):min(len(group.slots)+1, cap(group.slots))])

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
+	"github.com/wilvane/tidemark/internal/knownbug"
 	"github.com/wilvane/tidemark/internal/replica/raft"
 )
 
@@ -65,4 +67,38 @@ func TestEntriesThatAreReadDuringARewriteDoNotChange(t *testing.T) {
 		harness.appendSynced(group, strings.Repeat("b", 200))
 	}
 	require.Equal(t, expected, string(actual))
+}
+
+func TestAppendDoesNotWaitForTheRewriteOfAnotherGroup(t *testing.T) {
+	const entryCount, entryBytes = 32, 256 << 10
+	harness := newHarness(t, 1)
+	group := harness.restart(0)
+	for range entryCount {
+		harness.appendSynced(group, strings.Repeat("a", entryBytes))
+	}
+	startBytes, precedingBytes := harness.log.GetStats().WrittenBytes, uint64(0)
+	group.Rewrite(getSegmentWatermark)
+	harness.log.OpenGroup(secondKey, 0, 0).Append([]raft.Entry{makeEntry(1, 1, "b")}, HardState{Term: 1}, 0)
+	harness.log.Sync(func() { precedingBytes = harness.log.GetStats().WrittenBytes - startBytes })
+	harness.waitUntilIdle()
+	assert.Less(knownbug.ExpectFailure(t, "kept-log-rewrite-memory"), precedingBytes, uint64(entryCount*entryBytes/2))
+}
+
+func TestReplaceStateKeepsTheLastStateAndOtherRecords(t *testing.T) {
+	harness := newHarness(t, 1)
+	other := harness.restart(0)
+	group := harness.log.OpenGroup(secondKey, 0, 0)
+	for term := range uint64(1000) {
+		if term == 500 {
+			other.Append([]raft.Entry{makeEntry(1, 1, "a")}, HardState{Term: 1}, 0)
+		}
+		group.ReplaceState(HardState{Term: term})
+	}
+	require.Less(t, harness.log.GetBytes(), int64(1000))
+	harness.waitUntilIdle()
+	group.ReplaceState(HardState{Term: 1000})
+	harness.waitUntilIdle()
+	require.NoError(t, harness.openLog())
+	require.Equal(t, uint64(1000), harness.log.OpenGroup(secondKey, 0, 0).GetHardState().Term)
+	require.Equal(t, []string{"a"}, readAllData(t, harness.log.OpenGroup(firstKey, 0, 1)))
 }

@@ -57,9 +57,17 @@ type batch struct {
 	isRetry bool
 	// isShared means that entries refer to buffer, which must not be reused.
 	isShared bool
+	// lastState is the last record of ReplaceState.
+	lastState stateRecordRange
 	// These are bound once, so that a reused batch allocates nothing.
 	writeTask, finishCallback func()
 	finishWrite               func(error)
+}
+
+// stateRecordRange locates a record of group in a batch's buffer.
+type stateRecordRange struct {
+	group      *Group
+	start, end int
 }
 
 func (batch *batch) getEnd() int64 { return batch.offset + int64(len(batch.buffer)) }
@@ -113,7 +121,7 @@ func (log *Log) startBatch(segment *segment) *batch {
 	log.lastSequence++
 	next.segment, next.offset, next.spare, next.isRetry = segment, segment.length, nil, false
 	next.header = batchHeader{salt: segment.header.Salt, sequence: log.lastSequence, lowestTimestamp: hlc.MaxTimestamp}
-	next.buffer = next.buffer[:0]
+	next.buffer, next.lastState = next.buffer[:0], stateRecordRange{}
 	if next.offset == 0 {
 		next.buffer = segment.header.appendEncoded(next.buffer)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wilvane/tidemark/internal/env"
+	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/lsm"
 	"github.com/wilvane/tidemark/internal/shard"
 )
@@ -96,12 +97,12 @@ func (checkpointer *checkpointer) startCheckpoint() {
 		return
 	}
 	checkpointer.isRequested, checkpointer.isRunning = false, true
-	checkpointer.publishCheckpoint(replica.machine.BeginCheckpoint())
+	checkpointer.publishCheckpoint(replica.machine.BeginCheckpoint(), replica.host.GetFloor())
 }
 
-// publishCheckpoint makes the floor durable first. The end of a move may remove one of the voters that hold it,
+// publishCheckpoint makes floor durable first. The end of a move may remove one of the voters that hold it,
 // so a replica must not restart with that descriptor and without the floor that came with its commit.
-func (checkpointer *checkpointer) publishCheckpoint(checkpoint *shard.Checkpoint) {
+func (checkpointer *checkpointer) publishCheckpoint(checkpoint *shard.Checkpoint, floor hlc.Timestamp) {
 	replica := checkpointer.replica
 	host := replica.host
 	replica.taskCount++
@@ -112,7 +113,7 @@ func (checkpointer *checkpointer) publishCheckpoint(checkpoint *shard.Checkpoint
 			replica.finishTask()
 		})
 	}
-	host.SyncFloor(host.GetFloor(), func() { host.Executor.Submit(env.TaskFlush, publish) })
+	host.SyncFloor(floor, func() { host.Executor.Submit(env.TaskFlush, publish) })
 }
 
 func (checkpointer *checkpointer) finishCheckpoint(checkpoint *shard.Checkpoint, err error) {
@@ -150,6 +151,6 @@ func (checkpointer *checkpointer) retryCheckpoint(failed *shard.Checkpoint) {
 		checkpointer.startCheckpoint()
 	default:
 		checkpointer.failed = nil
-		checkpointer.publishCheckpoint(failed)
+		checkpointer.publishCheckpoint(failed, 0) // The first attempt synced its floor. A sync for each retry would fill the disk.
 	}
 }

@@ -54,7 +54,7 @@ func (host *Host) RaiseFloor(timestamp hlc.Timestamp) {
 	}
 	reserved := max(timestamp.Add(minReservationLead), now.Add(reservationLead))
 	floor.reserved = reserved
-	floor.group.Append(nil, raftlog.HardState{Term: uint64(reserved)}, 0)
+	floor.group.ReplaceState(raftlog.HardState{Term: uint64(reserved)})
 	if host.hasLogBudget(0) { // Otherwise the record waits for a sync that something needs.
 		host.Log.Sync(func() { floor.durable = max(floor.durable, reserved) })
 	}
