@@ -11,7 +11,7 @@ in a compaction as a second cause of exits. That one is refuted: the node keeps 
 
 **Fix:** The log repeats a write that found the disk full every 100 ms. Meanwhile it acknowledges nothing, and the node hands over its
 leaderships as for a stalled disk. A failed sync still stops the node, even with ENOSPC, because the kernel may have dropped the pages. A
-node still needs a little free space to start.
+node still [needs a little free space to start](bug-start-needs-free-space.md).
 The removal of a replica, which writes to the manifest, waits for space too.
 
 **Test:** `TestLogWaitsForDiskSpace`, `TestRemovalWaitsForDiskSpace`,

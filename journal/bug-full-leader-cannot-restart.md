@@ -28,4 +28,6 @@ and `TestCutoffPollsLeaveTheSpaceForAStart` in `internal/store`. On five process
 
 **Cost:** A follower uses up to a quarter of the space that it used to keep, and each start renews the budget from what is left. A shard whose
 majority has spent its budget [refuses reads above its last entry](bug-full-disk-first-page.md). A node from which
-[another program takes the last byte](bug-foreign-full-disk-exit.md) still needs some space to start.
+[another program takes the last byte](bug-foreign-full-disk-exit.md) still [needs some space to start](bug-start-needs-free-space.md).
+Testers then found that [checkpoint retries escaped the budget](bug-checkpoint-retries-fill-disk.md), and that
+[followers which fell behind block a failover](bug-spent-followers-block-failover.md).

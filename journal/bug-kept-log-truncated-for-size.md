@@ -13,5 +13,5 @@ After a recovery with the other two nodes the shard stayed unavailable, because 
 
 **Test:** `TestKeptLogsThatAreRewrittenForSizeKeepTheLastCopiesOfAWrite` in `internal/store` failed without the fix. It was not run on real processes.
 
-**Cost:** While a corrupt replica has no leader and the node's log is over its budget, the loop reads the whole kept log into memory for each copy, as it does an orphan's.
+**Cost:** While a corrupt replica has no leader and the node's log is over its budget, the loop [reads the whole kept log into memory](bug-kept-log-rewrite-memory.md) for each copy, as it does an orphan's.
 The node's log then exceeds its budget by up to twice the kept one. That was not measured.
