@@ -27,6 +27,7 @@ fail only if a file operation does. With 128 and 0 bytes free, the first and thi
 **Tests.** `TestCorruptLogIsRepairedWithoutSpaceForACopy` failed before. So did `TestNodeWithACorruptLogStartsOnAFullDisk`, which has the schedules of the three seeds with 32 KiB free.
 `TestSegmentsThatAreDamagedAndPutBackLoseNoEntry` removes, corrupts and returns segments of every generation, with crashes in the starts.
 Two tests that required the refusal now require a start that loses nothing, and the one for `accept-data-loss` checks the kept entries instead of the cut.
+One of the two now needs `recover`: three nodes that start with damaged logs record their losses, as they always did with room for the copy. The refusal had spared them that.
 On five processes, the tester's node is repaired in 1 s.
 
 **Cost.** The removal of the old segments, and so erasure, also waits for one checkpoint of each replica, and truncates its log. Until then, damage to those segments is damage to the log.

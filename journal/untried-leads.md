@@ -8,6 +8,7 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Lead | Where |
 |---|---|
 | A long first round trip sets the clock reference. | `liveness/median_clock.go` |
+| After a recovery of the directory, a lost name accepts a purge of other spans. Seen. | `purge/named.go` |
 | Copies of a disk from a joint configuration, or from a growth behind a partition, complete a former quorum. | `replica/small_shards.go` |
 
 ## Could crash, hang or break another promise
@@ -34,6 +35,8 @@ Paths are under `internal/`, unless they begin with `/`, the repository's root.
 | Nodes of 64 MiB with 100 shards lagged and refused puts for over a minute after their faults. Seen once, at a load average of 120. | `replica/lag.go` |
 | A receipt expires while a restored disk holds its rows. | `purge/retention.go` |
 | The Go client counts learners when it decides to refresh addresses. | `/client/probes.go` |
+| Far below the disk reserve, erasure was overdue in three runs, and two others did not repair a damaged log. Seen, without controls. | `store/disk_space.go` |
+| Each restart renews the log's budget on a nearly full disk. | `replica/log_budget.go` |
 | A hung log device goes unnoticed under a load of reads alone. | `store/maintenance.go` |
 
 ## Remainders without a test

@@ -15,10 +15,6 @@ import (
 // maxBurstDelay is the longest that a burst of writes explains for a table operation, or for a pause of the applies.
 const maxBurstDelay = 2 * time.Second
 
-// maxSlowTableDelay separates tables that are slow from those that are stalled. A slow volume would otherwise
-// alternate between both states at each flush.
-const maxSlowTableDelay = 10 * time.Second
-
 // operationTracker bounds the age of the oldest unfinished operation from below, without a lock or a clock.
 // New operations join the current generation, which ends as soon as the previous one has no operations left.
 type operationTracker struct {
@@ -89,7 +85,7 @@ func (store *Store) GetDiskFault() string {
 	switch {
 	case store.host.RefusesWrites():
 		return "disk full"
-	case store.log.GetSyncDelay() > maxBurstDelay, max(tracker.age, pause) > maxSlowTableDelay:
+	case max(store.log.GetSyncDelay(), tracker.age, pause-maxBurstDelay) > maxBurstDelay:
 		return "disk stalled"
 	}
 	return ""
