@@ -6,8 +6,8 @@ State: partly fixed
 - **Symptom.** A cluster of one node was backed up and grown to five. That disk was restored after a reboot. A latest read returned a purged row,
   even with all four peers running. With the peers paused or down, the node also acknowledged a put, which was lost (4 of 4 runs). It could
   then stay apart, as a cluster of one. Two founders showed it if both disks were restored.
-- **Cause.** A recovery election needs every voter of the replica's own descriptor (`canRecover`). That is safe while one of them has a current disk,
-  which knows the later configuration. With one or two voters, the two old disks of the fault model can be all of them. Only a witness
+- **Cause.** A recovery election needs every voter of the replica's own descriptor (`canRecover`). That is safe while one of them has a disk
+  that knows the later configuration. With one or two voters, the two old disks of the fault model can be all of them. Only a witness
   [reveals it](bug-former-sole-voter-restored.md), and a reboot removes the witness.
 
 ## Why the disk cannot decide
@@ -22,10 +22,10 @@ The length of `--join` is that evidence. For a shard of one or two voters, each 
 
 | `--join` | As leader | After a reboot |
 |---|---|---|
-| As many addresses as the shard has voters | It adds no voter, and admits no node. | It votes in a recovery election, as before. |
+| As many addresses as the shard has voters | It adds no voter unless the other voter has another list, and admits no node. | It votes in a recovery election, as before. |
 | Any other number, or none | It adds voters. | Its replica counts as having lost data, so an election needs `tidemark recover`. |
 
-The leader that added a voter is among the former voters, and their election needs its vote. A restored founder catches up once a leader contacts it.
+A node with such another list is therefore among the former voters, and their election needs its vote. A restored founder catches up once a leader contacts it.
 The rule only sets an input of the rejoin machine, whose exhaustive check already covers known losses. A permit for a loss begins an epoch, so
 even a mistaken `recover` shares no term with the real history. `tidemark local` lengthens the list itself.
 
@@ -33,12 +33,19 @@ even a mistaken `recover` shares no term with the real history. `tidemark local`
 |---|---|
 | A new flag for small clusters, which this file first recommended | Every existing sole node would have waited after its next reboot. Its `--join` already says the same. |
 | "At most as many addresses as voters" | A node that joined through one address would have stopped the growth at two voters whenever it led. |
-| Let an intact voter vouch for the other one | It can be the copy that a moved directory left behind. |
+| Let an intact voter vouch for a rebooted one with a long list | It can be the copy that a moved directory left behind. |
 | Probe the listed addresses, and serve after a timeout | It helps only if a peer replies in time. |
 | Record the growth on disk | The backup is older than the record. |
 
-**The rest cannot be fixed,** by the two histories above: founders that start on such disks with their original short list. That takes a restore of
-the configuration too, or a cluster that grew under an earlier release and has skipped the upgrade step.
+**Three cases remain,** each with two histories like those above. This file first named only the first.
+
+- Founders start on such disks with their original short list. That takes a restore of the configuration too, or a cluster that grew under an earlier
+  release and has skipped the upgrade step.
+- The disk has a witness, because [a moved node left it behind](bug-left-behind-copy-serves.md).
+- The shard had three voters, and [the third missed the growth](bug-three-founders-serve.md).
+
+The fix also caused four outages: [a restart that needed `recover`](bug-restart-needs-recover.md), [a first `recover` that failed](bug-first-recover-fails.md),
+[shards that kept two voters](bug-shards-stay-at-two.md) and [a local cluster that did not start](bug-local-short-list.md).
 
 **Tests.** `TestFoundersOnDisksFromBeforeGrowthServeNoDeletedRow` was the expected failure on real processes. In the simulation,
 `TestFoundersOnDisksFromBeforeGrowthWaitForTheirCluster` restores copies from each step of a growth, and 16 of its 20 seeds failed without the
@@ -46,7 +53,7 @@ second row. All 20 of `TestOneOrTwoFoundersGetNoVoterAndRecoverFromAReboot` fail
 has the operator's path. `TestKnownBugFoundersRestoredWithTheirShortListElectALeader` is expected to fail.
 
 The simulation's profile `founders` now takes the operator's steps: it restarts one or two founders with a longer list, and runs `recover` for a shard that
-waits before it has three voters.
+waits after a reboot before it has three voters.
 
 **Cost.** One restart before a cluster of one or two nodes grows, as in `128b67c`. From that restart until a shard has three voters, a reboot needs `tidemark recover`.
 So does each reboot of a small cluster whose `--join` has the wrong length. No format changes.

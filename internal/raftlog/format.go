@@ -162,7 +162,8 @@ const (
 	// flagPadding stands alone, and ends the batch's records.
 	flagPadding
 	flagHasPayload
-	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp | flagHasPayload
+	flagWasVerified
+	knownFlags = flagVerified | flagRemoved | flagHasRejoinTimestamp | flagHasPayload | flagWasVerified
 )
 
 // Record sets a group's hard state and replaces its entries after PreviousIndex. If the group has
@@ -197,6 +198,9 @@ func appendRecordHeader(buffer []byte, record *Record, entryCount int) []byte {
 	var flags uint64
 	if record.State.IsVerified {
 		flags |= flagVerified
+	}
+	if record.State.WasVerified {
+		flags |= flagWasVerified
 	}
 	if record.IsRemoval {
 		flags |= flagRemoved
@@ -285,7 +289,10 @@ func decodeRecords(payload []byte, fileOffset int, record *Record, visit func(*R
 		}
 		record.IsRemoval = flags&flagRemoved != 0
 		record.Key = GroupKey{identity.ShardID(decoder.readNumber()), identity.ReplicaID(decoder.readNumber())}
-		record.State = HardState{decoder.readNumber(), decoder.readNumber(), decoder.readNumber(), flags&flagVerified != 0, 0, ""}
+		record.State = HardState{
+			Term: decoder.readNumber(), Vote: decoder.readNumber(), Commit: decoder.readNumber(),
+			IsVerified: flags&flagVerified != 0, WasVerified: flags&flagWasVerified != 0,
+		}
 		record.PreviousIndex, record.PreviousTerm = decoder.readNumber(), decoder.readNumber()
 		if flags&flagHasRejoinTimestamp != 0 {
 			record.State.RejoinTimestamp = hlc.Timestamp(decoder.readNumber())

@@ -27,6 +27,9 @@ func (replica *Replica) getStatusFlags() (flags messageFlags) {
 	if replica.leadership != nil {
 		flags |= flagLeader
 	}
+	if replica.permitsPairGrowth() {
+		flags |= flagPairMayGrow
+	}
 	flags |= replica.host.getDiskFlags()
 	if replica.lag.isLagging() {
 		flags |= flagLagging

@@ -67,7 +67,7 @@ func (replica *Replica) IsIntact() bool { return replica.rejoin.getStoredRejoinR
 
 func (driver *rejoinDriver) getStoredRejoinRecord() rejoin.Record {
 	stored := driver.replica.group.GetHardState()
-	return rejoin.Record{IsIntact: stored.IsVerified, RejoinTimestamp: stored.RejoinTimestamp}
+	return rejoin.Record{IsIntact: stored.IsVerified, WasIntact: stored.WasVerified, RejoinTimestamp: stored.RejoinTimestamp}
 }
 
 func (driver *rejoinDriver) getRejoinRecord() rejoin.Record {
@@ -157,7 +157,8 @@ func (driver *rejoinDriver) makeRejoinView() (*rejoin.View, error) {
 }
 
 func (driver *rejoinDriver) hasLostData() bool {
-	return !driver.IsIntact() && (driver.replica.host.Listener.HasLostData(driver.replica) || driver.replica.mayHaveMissedGrowth())
+	replica := driver.replica
+	return !driver.IsIntact() && replica.host.Listener.HasLostData(replica) || !driver.HasWitnessedDisk() && replica.mayHaveMissedGrowth()
 }
 
 // getVoterConfiguration returns the descriptor whose voters decide an election.

@@ -1,13 +1,17 @@
 package replica
 
 import (
+	"slices"
+
 	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 )
 
-// A recovery election is safe because one of its voters has a current disk, which knows each later configuration.
-// Below minRedundantVoterCount, old disks can be all the voters, and no file shows whether the shard has grown since.
-// The evidence is HostOptions.JoinAddressCount, which a restore of the data directory does not change: a node either
-// adds no voter to such a shard, or counts its unproven replica as having lost data. Each election needs that node's vote.
+// Below minRedundantVoterCount, old disks can be all the voters of a shard, and no file shows whether it has grown since.
+// The evidence is HostOptions.JoinAddressCount, which a restore of the data directory does not change. Such a shard grows
+// only with a voter that counts its replica as having lost data unless its disk is witnessed. Each election needs that voter.
+//
+// This does not cover a witnessed disk that a moved node has left behind (journal/bug-left-behind-copy-serves.md), or
+// two old disks and a third voter that has missed the growth (journal/bug-three-founders-serve.md).
 
 // minRedundantVoterCount exceeds the number of old disks in the fault model.
 const minRedundantVoterCount = 3
@@ -27,12 +31,24 @@ func countVoters(descriptor *pb.ShardDescriptor) (voterCount int) {
 
 // CheckGrowth reports why this node must not give the shard a new voter, in addition to or in place of another.
 func (replica *Replica) CheckGrowth() *pb.Error {
-	voterCount := countVoters(replica.getVoterConfiguration())
+	voters := replica.getVoterConfiguration()
+	voterCount := countVoters(voters)
 	if voterCount >= minRedundantVoterCount || voterCount != replica.host.JoinAddressCount {
+		return nil
+	}
+	if replica.leadership != nil && slices.ContainsFunc(replica.leadership.followers, func(follower *follower) bool {
+		return follower.permitsPairGrowth && voters.FindReplica(follower.ID.GetNode()).IsVoter()
+	}) {
 		return nil
 	}
 	return pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the --join of node %d limits the cluster's size to %d; "+
 		"to add a node, first restart each running node with more addresses in --join", replica.host.Node, voterCount)
+}
+
+// permitsPairGrowth reports whether this replica would wait on an old disk from its shard's configuration of two voters.
+// Larger shards save the flag's bytes in each message.
+func (replica *Replica) permitsPairGrowth() bool {
+	return replica.host.JoinAddressCount != 2 && countVoters(replica.getVoterConfiguration()) == 2
 }
 
 // mayHaveMissedGrowth reports whether the replica is a voter of a configuration that old disks could complete after its shard has left it.

@@ -12,27 +12,29 @@ import (
 const growthPollInterval = 20 * time.Millisecond
 
 // superviseGrowth takes the operator's steps until no shard of one or two founders is left. It restarts each founder with
-// a longer --join once its replicas are verified, and runs `tidemark recover` for such a shard, and no other, if it waits.
+// a longer --join once its replicas are verified, and runs `tidemark recover` for such a shard if a voter waits after a reboot or
+// damage of its own machine. Any other wait lasts, and fails the run.
 func (cluster *cluster) superviseGrowth() {
 	isUnverified := func(info store.ReplicaInfo) bool { return !info.IsVerified }
 	for _, founder := range cluster.listRunning() {
-		if founder.joinAddressCount < founderCount && !slices.ContainsFunc(founder.node.Store.ListReplicas(), isUnverified) {
+		// A kill within the first sync after the founding would lose the verified flags.
+		if founder.joinAddressCount < founderCount && !founder.node.Store.HasPendingLogSync() &&
+			!slices.ContainsFunc(founder.node.Store.ListReplicas(), isUnverified) {
 			cluster.printEvent("ACTION restart node %d with a longer --join", founder.id)
 			founder.joinAddressCount = founderCount
 			founder.kill(time.Millisecond)
 		}
 	}
 	smallShards := slices.DeleteFunc(cluster.listShards(), func(shard *shardReplicas) bool { return !hasFewVoters(shard.descriptor) })
-	hasWaitingVoter := false
-	for _, shard := range smallShards {
-		for _, info := range shard.infos {
-			hasWaitingVoter = hasWaitingVoter || info.WaitReason == replica.WaitReasonPossibleGrowth
-		}
-	}
+	waitingShards := slices.DeleteFunc(slices.Clone(smallShards), func(shard *shardReplicas) bool {
+		return !slices.ContainsFunc(cluster.machines, func(voter *machine) bool {
+			return shard.infos[voter.id].WaitReason == replica.WaitReasonPossibleGrowth && (voter.hasRebooted || cluster.wasDamaged(voter.id))
+		})
+	})
 	switch {
-	case hasWaitingVoter:
+	case len(waitingShards) > 0:
 		cluster.counts["growths that needed tidemark recover"]++
-		cluster.permitRecoveries(smallShards, cluster.superviseGrowth)
+		cluster.permitRecoveries(waitingShards, cluster.superviseGrowth)
 	case len(smallShards) > 0 || len(cluster.listRunning()) < len(cluster.machines):
 		cluster.world.Schedule(growthPollInterval, cluster.superviseGrowth)
 	}

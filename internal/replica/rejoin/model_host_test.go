@@ -67,6 +67,12 @@ func (host host) getVoters() *pb.ShardDescriptor {
 	return host.applied.descriptor
 }
 
+func (host host) hasLongList() bool { return host.model.longListSet>>host.index&1 != 0 }
+
+func (host host) mayHaveMissedGrowth() bool {
+	return host.hasLongList() && !host.machine.HasWitnessedDisk()
+}
+
 func (host host) makeView() View {
 	preferredID := host.preferredID
 	view := View{
@@ -74,7 +80,7 @@ func (host host) makeView() View {
 		Term: host.term, LastEntry: host.last.getPosition(), CommitIndex: host.applied.index, AppliedIndex: host.applied.index,
 		HighestTimestamp: host.last.getOwnTimestamp(), LoggedRejoins: host.last,
 		AppliedRejoinTimestamp: host.applied.GetTimestamp(host.machine.id),
-		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses),
+		HasLostData:            host.hasLoss && !host.model.lacksRule(recoveryChecksLosses) || host.mayHaveMissedGrowth(),
 		IsPreferred:            func(left, _ identity.ReplicaID) bool { return left == preferredID },
 	}
 	if host.isLeader {
@@ -124,7 +130,7 @@ func (host host) stepMachine(event Event) (unsent Send) {
 		case RecordLoss:
 			host.hasLoss = true
 		case ClearLoss:
-			host.hasLoss, host.isDamaged = false, false
+			host.hasLoss, host.isDamaged, host.hasRebooted = false, false, false
 		}
 	}
 	host.record = host.machine.GetRecord(host.applied.GetTimestamp(host.machine.id))
@@ -166,6 +172,7 @@ func (host host) receiveMessage(received *message) {
 		if event.NextIncarnation = next; event.Voter != 0 && model.lacksRule(requestsNameVoters) {
 			event.Voter = present
 		}
+		event.VoterRejoin = received.rejoin.Timestamp
 		host.stepMachine(event)
 	case Vote:
 		if event.Voter == 0 && model.lacksRule(ordinaryVotesNameCandidate) ||
@@ -383,7 +390,9 @@ func (host host) permitRound() {
 func (host host) restartOn(contents disk, hasWitness bool) {
 	host.becomeFollower()
 	host.disk, host.hasEarlyVoters = contents, false
-	host.record.IsIntact = host.record.IsIntact && hasWitness
+	if !hasWitness {
+		host.record.IsIntact, host.record.WasIntact, host.hasRebooted = false, false, host.hasLongList()
+	}
 	host.incarnationCount++
 	// A loss that was recorded for the child does not cover its parent.
 	*host.machine = Open(host.machine.id, host.state.getIncarnation(host.index, 0), host.record, host.hasLoss && host.last != nil)

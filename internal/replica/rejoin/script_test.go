@@ -88,7 +88,7 @@ func (options scriptOptions) GetIncarnation(id identity.ReplicaID) uint64 {
 }
 
 func (options scriptOptions) getRecord() Record {
-	return Record{options.isSet("intact") || options.isSet("current"), hlc.Timestamp(options.getNumber("joined"))}
+	return Record{IsIntact: options.isSet("intact") || options.isSet("current"), RejoinTimestamp: hlc.Timestamp(options.getNumber("joined"))}
 }
 
 func (options scriptOptions) getPosition() Position {
@@ -126,6 +126,10 @@ func (script *script) makeView() *View {
 		LoggedRejoins: options, AppliedRejoinTimestamp: options.GetTimestamp(makeID(0)), HasLostData: options.isSet("lost"),
 		IsPreferred: func(left, right identity.ReplicaID) bool { return left < right },
 	}
+	if roles := options.values["logged"]; roles != "" {
+		view.LoggedDescriptor = scriptOptions{script.t, map[string]string{"roles": roles}}.getDescriptor()
+		view.LoggedDescriptor.Generation = view.Generation + 1
+	}
 	if name := options.values["leader"]; name != "" {
 		view.Leader = parseID(name)
 	}
@@ -154,6 +158,8 @@ func (script *script) runLine(line string) string {
 		return machine.GetState().String()
 	case "state":
 		return machine.GetState().String()
+	case "witnessed":
+		return strconv.FormatBool(machine.HasWitnessedDisk())
 	case "record":
 		record := machine.GetRecord(view.AppliedRejoinTimestamp)
 		return fmt.Sprintf("%t %d", record.IsIntact, uint64(record.RejoinTimestamp))
@@ -199,7 +205,7 @@ func (script *script) parseEvent(verb string, options scriptOptions) Event {
 		return Nomination{term, parseParticipants(options.values["for"]), next, options.getNumber("recovery")}
 	case "request":
 		return VoteRequest{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")),
-			term, options.getPosition(), next}
+			term, options.getPosition(), next, options.GetTimestamp(makeID(0))}
 	case "vote":
 		return Vote{from, options.getIncarnation("candidate"), Incarnation(options.getNumber("voter")), term, options.isSet("lost")}
 	}
