@@ -193,6 +193,13 @@ func (cluster *Cluster) readState() error {
 	for _, node := range cluster.state.Nodes {
 		cluster.appendNode(node)
 	}
+	// An earlier release grew a cluster without extending a list of one or two addresses.
+	listedCount := len(cluster.state.JoinAddresses)
+	for index, node := range cluster.Nodes[:min(founderCount, len(cluster.Nodes))] {
+		if listedCount <= maxFixedNodeCount && index >= listedCount && node.ID != 0 {
+			cluster.state.JoinAddresses = cluster.GetEndpoints()[:index+1]
+		}
+	}
 	return nil
 }
 

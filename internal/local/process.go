@@ -57,8 +57,13 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	isGrowing := cluster.needsLongerList(cluster.Nodes)
 	if err = cluster.StartNodes(ctx, cluster.Nodes...); err == nil {
 		err = cluster.WaitUntilAvailable(ctx)
+	}
+	if err == nil && isGrowing {
+		// With fewer voters, a reboot would need an operator. A growth that outlasts ctx continues in the running nodes.
+		_ = cluster.waitUntilReplicated(ctx, min(len(cluster.Nodes), maxFixedNodeCount+1))
 	}
 	if err != nil {
 		for _, node := range cluster.Nodes {
@@ -74,14 +79,19 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 // StartNodes starts those of nodes that are down, and waits until all of them are ready.
 // If one of them outgrows a list of one or two --join addresses, it first restarts the cluster with a longer list.
 func (cluster *Cluster) StartNodes(ctx context.Context, nodes ...*Node) error {
-	listedCount := len(cluster.state.JoinAddresses)
-	isUnlisted := func(node *Node) bool { return node.ID == 0 && slices.Index(cluster.Nodes, node) >= listedCount }
-	if listedCount <= maxFixedNodeCount && slices.ContainsFunc(nodes, isUnlisted) {
+	if cluster.needsLongerList(nodes) {
 		if err := cluster.extendJoinAddresses(ctx); err != nil {
 			return err
 		}
 	}
 	return cluster.startReadyNodes(ctx, nodes)
+}
+
+func (cluster *Cluster) needsLongerList(nodes []*Node) bool {
+	listedCount := len(cluster.state.JoinAddresses)
+	return listedCount <= maxFixedNodeCount && slices.ContainsFunc(nodes, func(node *Node) bool {
+		return node.ID == 0 && slices.Index(cluster.Nodes, node) >= listedCount
+	})
 }
 
 // extendJoinAddresses runs the members with the short list first. Only with that list do they recover from a reboot,
@@ -253,6 +263,22 @@ func isDecommissioned(ctx context.Context, connection *grpc.ClientConn, nodeID u
 // WaitUntilAvailable waits until the directory and every shard have a leader, as seen from the
 // first running node.
 func (cluster *Cluster) WaitUntilAvailable(ctx context.Context) error {
+	return cluster.waitUntilReplicated(ctx, 0)
+}
+
+// hasVoters reports whether shard has minVoterCount verified voters that no move changes.
+func hasVoters(shard *pb.ShardStatus, minVoterCount int) bool {
+	var voterCount int
+	for _, member := range shard.GetRoute().GetShard().GetReplicas() {
+		if member.Role == pb.ReplicaRole_REPLICA_ROLE_VOTER && !slices.Contains(shard.UnverifiedNodeIds, uint32(member.GetNode())) {
+			voterCount++
+		}
+	}
+	return voterCount >= minVoterCount
+}
+
+// waitUntilReplicated is WaitUntilAvailable, and also waits until each shard has minVoterCount voters.
+func (cluster *Cluster) waitUntilReplicated(ctx context.Context, minVoterCount int) error {
 	index := slices.IndexFunc(cluster.Nodes, func(node *Node) bool {
 		processID, _ := node.GetProcessID()
 		return processID != 0
@@ -264,9 +290,12 @@ func (cluster *Cluster) WaitUntilAvailable(ctx context.Context) error {
 	defer connection.Close()
 	reason := "it has not answered"
 	for {
-		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{})
+		status, err := pb.NewAdminClient(connection).GetClusterStatus(ctx, &pb.GetClusterStatusRequest{IncludeHealthyShards: minVoterCount > 0})
 		if status.GetIsAvailable() && status.Directory.IsAvailable {
-			return nil
+			if !slices.ContainsFunc(append(status.Shards, status.Directory), func(shard *pb.ShardStatus) bool { return !hasVoters(shard, minVoterCount) }) {
+				return nil
+			}
+			reason = fmt.Sprintf("a shard has fewer than %d voters", minVoterCount)
 		} else if err == nil {
 			reason = fmt.Sprintf("%d of %d shards cannot serve, and the directory reports %q", status.UnavailableShardCount, status.ShardCount, status.Directory.Explanation)
 		} else if ctx.Err() == nil {

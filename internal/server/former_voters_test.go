@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -87,6 +88,32 @@ func TestSmallClusterRecoversFromARebootAndAdmitsNoNodeUntilItsListIsLonger(t *t
 			growCluster(t, cluster, 4-founderCount)
 		})
 	}
+}
+
+// restartLocalCluster does what `tidemark local start --nodes nodeCount` does after a reboot.
+func restartLocalCluster(t *testing.T, cluster *local.Cluster, nodeCount int) *local.Cluster {
+	rebootNodes(t, cluster)
+	return localtest.StartCluster(t, local.Options{Directory: filepath.Dir(cluster.Nodes[0].DataDirectory), NodeCount: nodeCount})
+}
+
+func TestLocalClusterGrowsByOneNodeAfterEachReboot(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.StartCluster(t, local.Options{NodeCount: 1})
+	for _, nodeCount := range []int{2, 3, 3} {
+		cluster = restartLocalCluster(t, cluster, nodeCount)
+	}
+}
+
+func TestLocalClusterThatGrewWithoutALongerListStartsAfterAReboot(t *testing.T) {
+	t.Parallel()
+	cluster := restartLocalCluster(t, localtest.StartCluster(t, local.Options{NodeCount: 1}), 2)
+	path := filepath.Join(filepath.Dir(cluster.Nodes[0].DataDirectory), "cluster.json")
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	secondAddress := regexp.MustCompile(`,\s*"` + regexp.QuoteMeta(cluster.Nodes[1].Address) + `"`)
+	require.Len(t, secondAddress.FindAll(content, -1), 1)
+	require.NoError(t, os.WriteFile(path, secondAddress.ReplaceAll(content, nil), 0o600))
+	restartLocalCluster(t, cluster, 2)
 }
 
 func TestRecoverStartsASoleNodeThatRebootedWithALongerList(t *testing.T) {
