@@ -57,3 +57,27 @@ func TestFollowerWithoutRoomForASnapshotVotesAfterAPowerLoss(t *testing.T) {
 	cluster.startNodes()
 	require.Equal(t, "value", cluster.get("first"))
 }
+
+// The replica does not fit above the reserve, as it would not if the node had caught up from its own files.
+func TestLostReplicaIsRebuiltIntoTheReserve(t *testing.T) {
+	const reserveBytes = 64 << 20 / 10
+	for name, freeBytes := range map[string]int64{"the snapshot takes the disk below it": reserveBytes + 200<<10, "the kept log does": reserveBytes - 100<<10} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startTestCluster(t, 5)
+			cluster.erasureDeadline = time.Hour // Erasure would truncate the logs.
+			cluster.restartNodes((*testNode).kill, cluster.nodes...)
+			cluster.put("key", makeIncompressibleValue(200<<10))
+			cluster.world.RunFor(time.Second)
+			damaged := cluster.listFollowers()[0]
+			damaged.kill()
+			written := cluster.fillShard()
+			removeFiles("MANIFEST")(damaged)
+			cluster.fillDisk(damaged, freeBytes)
+			cluster.waitForLeader().store.options.Budgets.SnapshotBytesPerSecond = 512 << 10 // The disk is measured during the transfer.
+			cluster.startNode(damaged)
+			require.Equal(t, uint64(reserveBytes), damaged.store.options.Budgets.getDiskReserve(env.DiskUsage{TotalBytes: 64 << 20}))
+			cluster.waitUntil("the rebuild", 20*time.Second, damaged.isVerified)
+			cluster.requireValueOnReplica(damaged, "row399", written, makeIncompressibleValue(8<<10))
+		})
+	}
+}
