@@ -79,7 +79,7 @@ func (retry *Retry) RecordFailure(failure *pb.Error) (isRetryable bool) {
 	case pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		retry.mayHaveApplied, retry.doublingCount = true, min(retry.doublingCount+1, maxTimeoutDoublings)
 	case pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, pb.ErrorCode_ERROR_CODE_SEALED, pb.ErrorCode_ERROR_CODE_ABORTED,
-		pb.ErrorCode_ERROR_CODE_STALE_FENCE:
+		pb.ErrorCode_ERROR_CODE_STALE_FENCE, pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD:
 		// The home shard records these results under the request ID, so they hold for every attempt.
 		retry.mayHaveApplied = false
 	case pb.ErrorCode_ERROR_CODE_OVERLOADED, pb.ErrorCode_ERROR_CODE_CONFLICT:

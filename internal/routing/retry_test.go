@@ -28,6 +28,7 @@ func TestFinalErrorIsNotAppliedOnlyIfEveryAttemptWas(t *testing.T) {
 		{[]string{"OUTCOME_UNKNOWN", "INVALID_ARGUMENT"}, true, "OUTCOME_UNKNOWN"},
 		{[]string{"OUTCOME_UNKNOWN", "REQUEST_EXPIRED"}, true, "OUTCOME_UNKNOWN"},
 		{[]string{"OUTCOME_UNKNOWN", "PRECONDITION_FAILED"}, true, "PRECONDITION_FAILED"},
+		{[]string{"OUTCOME_UNKNOWN", "BELOW_GC_THRESHOLD"}, true, "BELOW_GC_THRESHOLD"},
 		{[]string{"OUTCOME_UNKNOWN", "ABORTED", "NOT_LEADER"}, true, "UNAVAILABLE"},
 		{[]string{"OUTCOME_UNKNOWN"}, false, "UNAVAILABLE"},
 		{[]string{"OUTCOME_UNKNOWN", "BELOW_GC_THRESHOLD"}, false, "BELOW_GC_THRESHOLD"},
