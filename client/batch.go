@@ -86,6 +86,16 @@ func (batch *Batch) RequireNotDeleted(requiresHistory bool) {
 	}
 }
 
+// RequireNotUndone extends the preceding RequireNotPurged: the batch also fails if the key's last write
+// is an undo of that version, within the history and after committedAfter. See SetSourceTimestamp.
+func (batch *Batch) RequireNotUndone() {
+	if match := batch.precondition.GetIfNotPurged(); match != nil {
+		match.IncludesUndos = true
+	} else {
+		batch.misuse = pb.NewError(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "RequireNotUndone must follow RequireNotPurged")
+	}
+}
+
 // SetCheckedThrough extends the preceding RequireNotPurged: the caller has checked the receipts of the range deletes that
 // committed at or below timestamp, and the batch fails with ErrBelowGCThreshold if the history begins after it.
 func (batch *Batch) SetCheckedThrough(timestamp Timestamp) {

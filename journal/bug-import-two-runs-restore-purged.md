@@ -22,4 +22,4 @@ State: fixed
   and purges, and compares every key after each step. Without the fix, 8 of its 40 seeds fail: 6 with a purged row, and 2 with one in place of a live
   row. With it, 1,000 seeds passed.
 - **Cost.** 24 bytes for each row that `--overwrite` writes, and one more read for each undone row. A row of a later import gets a new timestamp when an
-  undo is recorded below it. If a seal, a full disk, the history or a permission prevents that record, the import exits with 1.
+  undo is recorded below it, which [caused another bug](bug-undo-renews-finished-rows.md). If a seal, a full disk, the history or a permission prevents that record, the import exits with 1.

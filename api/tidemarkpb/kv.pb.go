@@ -470,7 +470,8 @@ type Precondition struct {
 	IfNotPurged *PurgeMatch `protobuf:"bytes,4,opt,name=if_not_purged,json=ifNotPurged,proto3" json:"if_not_purged,omitempty"`
 	// If not zero, the write of the key undoes the version with this timestamp. A write within one shard stores it, so
 	// that includes_point_deletes ignores such a delete, and Get returns it for such a put. It changes no row and no range delete.
-	// An import sets it to 1, which is no version's timestamp, on a put that it may undo later.
+	// The highest bit is a flag. A put with it is no undo, but a row that an import may undo later. A delete with it says that
+	// all earlier versions are undone, purged or deleted.
 	SourceTimestamp uint64 `protobuf:"fixed64,5,opt,name=source_timestamp,json=sourceTimestamp,proto3" json:"source_timestamp,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -555,8 +556,11 @@ type PurgeMatch struct {
 	// If not zero, the caller has checked the receipts of the range deletes that committed at or below this timestamp. If nothing
 	// matches and the GC threshold is above it, the write fails with BELOW_GC_THRESHOLD.
 	CheckedThrough uint64 `protobuf:"fixed64,5,opt,name=checked_through,json=checkedThrough,proto3" json:"checked_through,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key's last write matches too, if it is above committed_after and undoes the version with version_timestamp.
+	// With requires_history, so does any point delete whose source_timestamp has the flag.
+	IncludesUndos bool `protobuf:"varint,6,opt,name=includes_undos,json=includesUndos,proto3" json:"includes_undos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PurgeMatch) Reset() {
@@ -622,6 +626,13 @@ func (x *PurgeMatch) GetCheckedThrough() uint64 {
 		return x.CheckedThrough
 	}
 	return 0
+}
+
+func (x *PurgeMatch) GetIncludesUndos() bool {
+	if x != nil {
+		return x.IncludesUndos
+	}
+	return false
 }
 
 type WriteRequest struct {
@@ -2744,14 +2755,15 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\fif_timestamp\x18\x02 \x01(\x06R\vifTimestamp\x12\x1b\n" +
 	"\tif_absent\x18\x03 \x01(\bR\bifAbsent\x12;\n" +
 	"\rif_not_purged\x18\x04 \x01(\v2\x17.tidemark.v1.PurgeMatchR\vifNotPurged\x12)\n" +
-	"\x10source_timestamp\x18\x05 \x01(\x06R\x0fsourceTimestamp\"\xec\x01\n" +
+	"\x10source_timestamp\x18\x05 \x01(\x06R\x0fsourceTimestamp\"\x93\x02\n" +
 	"\n" +
 	"PurgeMatch\x12+\n" +
 	"\x11version_timestamp\x18\x01 \x01(\x06R\x10versionTimestamp\x12'\n" +
 	"\x0fcommitted_after\x18\x02 \x01(\x06R\x0ecommittedAfter\x124\n" +
 	"\x16includes_point_deletes\x18\x03 \x01(\bR\x14includesPointDeletes\x12)\n" +
 	"\x10requires_history\x18\x04 \x01(\bR\x0frequiresHistory\x12'\n" +
-	"\x0fchecked_through\x18\x05 \x01(\x06R\x0echeckedThrough\"\xf1\x03\n" +
+	"\x0fchecked_through\x18\x05 \x01(\x06R\x0echeckedThrough\x12%\n" +
+	"\x0eincludes_undos\x18\x06 \x01(\bR\rincludesUndos\"\xf1\x03\n" +
 	"\fWriteRequest\x12&\n" +
 	"\x02id\x18\x01 \x01(\v2\x16.tidemark.v1.RequestIdR\x02id\x12<\n" +
 	"\x1alowest_unanswered_sequence\x18\x02 \x01(\x04R\x18lowestUnansweredSequence\x123\n" +

@@ -59,6 +59,8 @@ type importer struct {
 	purges    purgeFilter
 	// journal is nil with --restore-purged.
 	journal *importJournal
+	// existingJournal, if not nil, has the existing rows that an import has written, each with the lowest cutoff that undoes it as its source.
+	existingJournal *importJournal
 
 	header   *exportHeader
 	footer   *exportFooter
@@ -160,7 +162,39 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 		app.printProgress("A purge with a cutoff before the export, as retention has, committed during the import. The rows that were imported before "+
 			"its commit remain. 'tidemark purge list --since %d' shows it.", load.purges.startTimestamp)
 	}
-	doneCount := load.getDoneCount()
+	uncertainError := load.findUncertainRows(context.WithoutCancel(ctx))
+	if err := load.getExitError(path, isChecked, inputError); err != nil {
+		return errors.Join(err, uncertainError)
+	}
+	if load.footer != nil && load.footer.RowCount != load.rowCount {
+		app.printProgress("%s has %s, but was exported with %d.", path, formatCount(load.rowCount, "row"), load.footer.RowCount)
+	}
+	err = app.printResult(load.counts, func(writer io.Writer) {
+		printRow(writer, "Imported:", formatCount(load.counts.ImportedCount, "row"))
+		if count := load.counts.ExistingCount; count > 0 {
+			printRow(writer, "Already present:", formatCount(count, "row")+" (--overwrite replaces them)")
+		}
+		if count := load.counts.PurgedCount; count > 0 {
+			printRow(writer, "Removed since:", formatCount(count, "row")+" (--restore-deleted loads those of point deletes, --restore-purged all)")
+		}
+	})
+	if uncertainError != nil {
+		return exitError{fmt.Errorf("all rows are done, but %w", uncertainError), exitFailure}
+	}
+	return err
+}
+
+// findUncertainRows returns an error that names the rows which a purge or another import's undo can still leave wrong.
+func (load *importer) findUncertainRows(ctx context.Context) error {
+	if load.journal == nil {
+		return nil
+	}
+	return errors.Join(load.findRenewedRows(ctx), load.findUndoableRows(ctx))
+}
+
+// getExitError returns why the import is incomplete, or nil. isChecked is the result of checkImportedRows.
+func (load *importer) getExitError(path string, isChecked bool, inputError error) error {
+	app, flags, doneCount := load.app, load.flags, load.getDoneCount()
 	switch {
 	case !isChecked || load.hasUnknownWrites:
 		load.failure = cmp.Or(load.failure, errors.New("the outcome of some writes is unknown"))
@@ -186,18 +220,8 @@ func (app *app) importFile(ctx context.Context, path string, flags *importFlags)
 			formatCount(load.counts.sealedCount, "row"), app.formatData(load.sealedKey), load.counts.ImportedCount)
 	case load.rowCount < flags.skipCount:
 		return newInputError("--skip-rows is %d, but %s has %s", flags.skipCount, path, formatCount(load.rowCount, "row"))
-	case load.footer != nil && load.footer.RowCount != load.rowCount:
-		app.printProgress("%s has %s, but was exported with %d.", path, formatCount(load.rowCount, "row"), load.footer.RowCount)
 	}
-	return app.printResult(load.counts, func(writer io.Writer) {
-		printRow(writer, "Imported:", formatCount(load.counts.ImportedCount, "row"))
-		if count := load.counts.ExistingCount; count > 0 {
-			printRow(writer, "Already present:", formatCount(count, "row")+" (--overwrite replaces them)")
-		}
-		if count := load.counts.PurgedCount; count > 0 {
-			printRow(writer, "Removed since:", formatCount(count, "row")+" (--restore-deleted loads those of point deletes, --restore-purged all)")
-		}
-	})
+	return nil
 }
 
 func (load *importer) readLine(text []byte) (err error) {

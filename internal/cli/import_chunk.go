@@ -105,7 +105,7 @@ func (load *importer) recheckRows(rows []client.Row, counts *importCounts) ([]cl
 }
 
 // startWrites starts to write rows. The returned function adds their results to counts, except those of uncheckedRows: the
-// shards have refused these, because the history begins after purgeFilter.checkedThrough.
+// shards have refused these, because the history begins after purgeFilter.checkedThrough, or for a row that is now absent.
 func (load *importer) startWrites(rows []client.Row, counts *importCounts) (waitForWrites func() (uncheckedRows []client.Row, _ error)) {
 	checkedThrough := load.purges.checkedThrough
 	ctx, cancel := load.ctx, context.CancelFunc(func() {})
@@ -122,9 +122,9 @@ func (load *importer) startWrites(rows []client.Row, counts *importCounts) (wait
 		}
 		if !load.flags.restoresPurged {
 			batch.RequireNotPurged(row.Key, load.purges.getComparableTimestamp(row), load.purges.exportTimestamp)
-			if batch.SetCheckedThrough(checkedThrough); load.flags.overwritesRows {
-				batch.SetSourceTimestamp(undoableSource)
-			}
+			batch.RequireNotUndone()
+			batch.SetCheckedThrough(checkedThrough)
+			batch.SetSourceTimestamp(makeUndoableSource(load.purges.getMinUndoCutoff(), load.flags.overwritesRows))
 			if !load.flags.restoresDeleted {
 				// A row of this cluster's export existed here, so its absence needs an explanation.
 				batch.RequireNotDeleted(load.header != nil && load.header.ClusterID == load.clusterID)
@@ -138,7 +138,7 @@ func (load *importer) startWrites(rows []client.Row, counts *importCounts) (wait
 	return func() (uncheckedRows []client.Row, failure error) {
 		defer cancel()
 		var written []journalRow
-		var sealed []client.Row
+		var sealed, existing []client.Row
 		for index, result := range waitForResults() {
 			if errors.Is(result, client.ErrOutcomeUnknown) && !load.flags.restoresPurged {
 				load.hasUnknownWrites = true
@@ -150,6 +150,9 @@ func (load *importer) startWrites(rows []client.Row, counts *importCounts) (wait
 				// The threshold is a lower bound for the next listing, also if the clock of the node that is asked is behind.
 				uncheckedRows, load.purges.checkedThrough = append(uncheckedRows, rows[index]), max(load.purges.checkedThrough, threshold)
 				continue
+			} else if load.isExistingRow(result) && !load.flags.restoresPurged {
+				existing = append(existing, rows[index])
+				continue
 			} else if result == nil {
 				written = append(written, journalRow{rows[index].Key, commitTimestamps[index], load.purges.getComparableTimestamp(rows[index])})
 			}
@@ -158,7 +161,11 @@ func (load *importer) startWrites(rows []client.Row, counts *importCounts) (wait
 		if !load.flags.restoresPurged {
 			failure = cmp.Or(failure, load.journal.appendRows(written, false))
 		}
-		return uncheckedRows, cmp.Or(failure, load.countSealedRows(sealed, counts))
+		if failure != nil {
+			return nil, failure
+		}
+		removedRows, err := load.countExistingRows(existing, counts)
+		return append(uncheckedRows, removedRows...), cmp.Or(err, load.countSealedRows(sealed, counts))
 	}
 }
 
@@ -168,21 +175,6 @@ func getGCThreshold(result error) client.Timestamp {
 		return failure.Timestamp
 	}
 	return 0
-}
-
-// findExistingRows reports for each row whether its key exists and is to be left as it is.
-func (load *importer) findExistingRows(rows []client.Row) ([]bool, error) {
-	exists := make([]bool, len(rows))
-	if load.flags.overwritesRows {
-		return exists, nil
-	}
-	waitForResults := startCalls(rows, func(index int, done func(error)) {
-		load.cluster.GetAsync(load.ctx, rows[index].Key, client.ReadOptions{}, func(result client.GetResult, err error) {
-			exists[index] = result.Found
-			done(err)
-		})
-	})
-	return exists, cmp.Or(waitForResults()...)
 }
 
 // countSealedRows counts rows that a seal has refused before their precondition was evaluated.
@@ -230,7 +222,6 @@ func (load *importer) removePurgedRows(rows []client.Row, counts *importCounts) 
 
 // countResult counts the result of a row's write, or returns the error that ends the import.
 func (load *importer) countResult(row client.Row, result error, counts *importCounts) error {
-	failure, _ := errors.AsType[*client.Error](result)
 	switch {
 	case result == nil:
 		counts.ImportedCount++
@@ -241,7 +232,7 @@ func (load *importer) countResult(row client.Row, result error, counts *importCo
 			"pass --restore-deleted to load such rows, or --skip-purged to leave them out", load.app.formatData(row.Key))
 	case !errors.Is(result, client.ErrPreconditionFailed):
 		return result
-	case !load.flags.overwritesRows && failure.Timestamp != 0:
+	case load.isExistingRow(result):
 		counts.ExistingCount++
 	case load.flags.skipsPurged || load.purges.getComparableTimestamp(row) != 0:
 		counts.PurgedCount++

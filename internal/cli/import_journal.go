@@ -94,6 +94,15 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 	if len(purges) == 0 {
 		return nil, nil, nil
 	}
+	return journal.findRows(chunk, func(row journalRow) bool {
+		return slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
+			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && purge.Span.ContainsKey(row.Key)
+		})
+	})
+}
+
+// findRows returns the rows of chunk that are selected and not yet undone, and their indexes in chunk.
+func (journal *importJournal) findRows(chunk journalChunk, isSelected func(journalRow) bool) (rows []journalRow, rowIndexes []int, err error) {
 	records := chunk.unwritten
 	if records == nil {
 		records = make([]byte, chunk.length)
@@ -110,9 +119,7 @@ func (journal *importJournal) findOverlappedRows(chunk journalChunk, purges []to
 		if records = records[end:]; chunk.isUndone != nil && chunk.isUndone[index] {
 			continue
 		}
-		if slices.ContainsFunc(purges, func(purge tombstone.Tombstone) bool {
-			return tombstone.CoversVersion(purge.Cutoff, row.sourceTimestamp) && purge.Cutoff < row.Timestamp && purge.Span.ContainsKey(row.Key)
-		}) {
+		if isSelected(row) {
 			rows, rowIndexes = append(rows, row), append(rowIndexes, index)
 		}
 	}

@@ -25,6 +25,10 @@ type modelImport struct {
 	sourceTimestamp, exportTimestamp client.Timestamp
 	// listedCount is the number of purges that had committed at its last listing.
 	listedCount int
+	// existingVersions are those that it has counted as already present.
+	existingVersions []*modelVersion
+	// hasSucceeded is set if it has ended with exit code 0.
+	hasSucceeded bool
 }
 
 // modelVersion is a write of an application or of an import's row. A point delete has an empty value.
@@ -50,6 +54,8 @@ type importModel struct {
 	timestamps, openCutoffs []client.Timestamp
 	purges                  []modelPurge
 	steps                   []string
+	// backups has the successive rows of each key. A zero row stands for its absence.
+	backups map[string][]client.Row
 }
 
 func (model *importModel) logStep(format string, arguments ...any) {
@@ -88,12 +94,17 @@ func (model *importModel) writeKey(key string, isDelete bool) {
 func (model *importModel) startImport() {
 	// Most exports precede the open cutoffs.
 	exportIndex := model.random.IntN(len(model.timestamps)) * model.random.IntN(2)
-	run := &modelImport{sourceTimestamp: model.timestamps[model.random.IntN(exportIndex+1)], exportTimestamp: model.timestamps[exportIndex]}
+	model.addImport(model.timestamps[model.random.IntN(exportIndex+1)], model.timestamps[exportIndex], model.random.IntN(5) > 0)
+}
+
+func (model *importModel) addImport(sourceTimestamp, exportTimestamp client.Timestamp, overwritesRows bool) *modelImport {
+	run := &modelImport{sourceTimestamp: sourceTimestamp, exportTimestamp: exportTimestamp}
 	run.load = newTestImporter(model.t, model.cluster, run.exportTimestamp)
 	span := keyspan.FromPrefix([]byte(model.prefix))
-	run.load.purges.span, run.load.flags.overwritesRows, run.load.flags.restoresDeleted = &span, model.random.IntN(5) > 0, true
+	run.load.purges.span, run.load.flags.overwritesRows, run.load.flags.restoresDeleted = &span, overwritesRows, true
 	model.running = append(model.running, run)
 	model.logStep("start import %p: export %d, source %d, overwrite %t", run, run.exportTimestamp, run.sourceTimestamp, run.load.flags.overwritesRows)
+	return run
 }
 
 // importRow requires that the row is written unless it exists or a committed purge covers it, whether or not the import has listed that.
@@ -104,13 +115,21 @@ func (model *importModel) importRow(run *modelImport, key string) {
 		})
 	value := fmt.Sprint("imported-", len(model.steps))
 	run.load.purges.receipts.refreshTime = time.Now().Add(time.Hour)
+	existingCount := run.load.counts.ExistingCount
 	run.load.importRows(model.t, client.Row{Key: []byte(key), Value: []byte(value), Timestamp: run.sourceTimestamp})
 	row := model.readKey(key)
 	model.logStep("import %p writes %s=%s; the key's timestamp is %d", run, key, value, row.Timestamp)
 	require.Equal(model.t, isExpected, string(row.Value) == value)
 	if isExpected {
 		model.versions[key] = append(model.versions[key], &modelVersion{value: value, timestamp: row.Timestamp, writer: run})
+	} else if run.load.counts.ExistingCount > existingCount {
+		run.existingVersions = append(run.existingVersions, model.findVersion(key, row.Value))
 	}
+}
+
+func (model *importModel) findVersion(key string, value []byte) *modelVersion {
+	versions := model.versions[key]
+	return versions[slices.IndexFunc(versions, func(version *modelVersion) bool { return version.value == string(value) })]
 }
 
 func (model *importModel) commitPurge(cutoff client.Timestamp) {
@@ -131,13 +150,77 @@ func (model *importModel) checkImport(run *modelImport) {
 	run.listedCount = len(model.purges)
 }
 
-// recordCopies notes the rows that the undo of run has written.
-func (model *importModel) recordCopies(run *modelImport, after client.Timestamp) {
+// recordCopies runs checkImport, and notes the rows that its undo has written. A row that was already
+// visible may be written again only if its own undo could restore a version that run has written.
+func (model *importModel) recordCopies(run *modelImport) {
+	after := model.advanceTimestamp()
+	var previousValues []string
 	for _, key := range model.keys {
+		previousValues = append(previousValues, string(model.readKey(key).Value))
+	}
+	model.checkImport(run)
+	for index, key := range model.keys {
 		row := model.readKey(key)
-		for _, version := range model.versions[key] {
-			if row.Timestamp > after && version.value == string(row.Value) {
-				version.copies = append(version.copies, modelVersion{timestamp: row.Timestamp, writer: run})
+		if row.Timestamp <= after {
+			continue
+		}
+		version := model.findVersion(key, row.Value)
+		if version.value == previousValues[index] {
+			isRestorable := func(own modelVersion) bool {
+				return own.writer == run && own.timestamp >= version.writer.exportTimestamp
+			}
+			require.True(model.t, version.writer != nil && version.writer.load.flags.overwritesRows &&
+				slices.ContainsFunc(model.versions[key], func(other *modelVersion) bool {
+					return isRestorable(*other) || slices.ContainsFunc(other.copies, isRestorable)
+				}), "the undo has needlessly renewed %s", key)
+		}
+		version.copies = append(version.copies, modelVersion{timestamp: row.Timestamp, writer: run})
+	}
+}
+
+// endImport requires that run fails exactly if a committed purge lets another import undo one of its existing rows, or one of its copies is visible.
+func (model *importModel) endImport(run *modelImport) {
+	run.hasSucceeded = run.load.findUncertainRows(model.t.Context()) == nil
+	model.logStep("import %p succeeds: %t", run, run.hasSucceeded)
+	isUncertain := slices.ContainsFunc(run.existingVersions, func(version *modelVersion) bool { return isUndoneBy(version, model.purges) })
+	require.Equal(model.t, isUncertain, run.load.findUndoableRows(model.t.Context()) != nil)
+	isRenewed := slices.ContainsFunc(model.keys, func(key string) bool {
+		row := model.readKey(key)
+		return row.Timestamp != 0 && slices.ContainsFunc(model.findVersion(key, row.Value).copies, func(put modelVersion) bool {
+			return put.writer == run && put.timestamp == row.Timestamp
+		})
+	})
+	require.Equal(model.t, !isUncertain && !isRenewed, run.hasSucceeded, "isUncertain %t, isRenewed %t", isUncertain, isRenewed)
+}
+
+// finishImport runs the last steps of run.
+func (model *importModel) finishImport(run *modelImport) {
+	model.recordCopies(run)
+	model.endImport(run)
+	model.running = slices.DeleteFunc(model.running, func(other *modelImport) bool { return other == run })
+}
+
+// importNewFile runs a whole import of one key, from a file that is newer than every write.
+func (model *importModel) importNewFile() {
+	key, timestamp := model.keys[model.random.IntN(len(model.keys))], model.advanceTimestamp()
+	run := model.addImport(timestamp, timestamp, model.random.IntN(2) == 0)
+	model.importRow(run, key)
+	model.finishImport(run)
+}
+
+// checkBackups exports each new row at its timestamp. Once a key is absent, it has been purged or deleted, so none of its exports may restore it.
+func (model *importModel) checkBackups(load *importer) {
+	for _, key := range model.keys {
+		row, backups := model.readKey(key), model.backups[key]
+		wasPresent := len(backups) > 0 && backups[len(backups)-1].Timestamp != 0
+		if len(backups) == 0 || backups[len(backups)-1].Timestamp != row.Timestamp {
+			model.backups[key] = append(backups, row)
+		}
+		for _, backup := range backups {
+			if row.Timestamp == 0 && wasPresent && backup.Timestamp != 0 {
+				load.purges.exportTimestamp, load.purges.receipts = backup.Timestamp, listedReceipts{}
+				load.importRows(model.t, backup)
+				require.Zero(model.t, load.counts.ImportedCount, "a backup has restored %s=%s", key, backup.Value)
 			}
 		}
 	}
@@ -145,14 +228,19 @@ func (model *importModel) recordCopies(run *modelImport, after client.Timestamp)
 
 // isUndone reports whether the version's import has listed a purge that covers its row, and whose cutoff is not before the export.
 func (model *importModel) isUndone(version *modelVersion) bool {
+	return version.writer != nil && isUndoneBy(version, model.purges[:version.writer.listedCount])
+}
+
+func isUndoneBy(version *modelVersion, purges []modelPurge) bool {
 	run := version.writer
-	return run != nil && slices.ContainsFunc(model.purges[:run.listedCount], func(purge modelPurge) bool {
+	return run != nil && slices.ContainsFunc(purges, func(purge modelPurge) bool {
 		return run.exportTimestamp <= purge.cutoff && purge.cutoff < version.timestamp
 	})
 }
 
 // listAllowedValues returns the key's value, where an empty one means that it is absent. It is that of the last version that is not
-// undone, unless the rule hides that. A copy after the cutoff may remain until its import has listed the purge.
+// undone, unless the rule hides that. A copy after the cutoff may remain until its import has listed the purge,
+// but not after that import has succeeded.
 func (model *importModel) listAllowedValues(key string) []string {
 	for _, version := range slices.Backward(model.versions[key]) {
 		if model.isUndone(version) {
@@ -163,7 +251,8 @@ func (model *importModel) listAllowedValues(key string) []string {
 			if purge.cutoff < version.timestamp {
 				continue
 			}
-			if !slices.ContainsFunc(version.copies, func(put modelVersion) bool { return put.timestamp > purge.cutoff && put.writer.listedCount <= index }) {
+			if !slices.ContainsFunc(version.copies, func(put modelVersion) bool { return put.timestamp > purge.cutoff && put.writer.listedCount <= index }) ||
+				version.copies[len(version.copies)-1].writer.hasSucceeded {
 				return []string{""}
 			}
 			allowed = []string{version.value, ""}
@@ -204,13 +293,13 @@ func (model *importModel) runStep() {
 		}
 		isKilled, isLast := choice >= 97, choice >= 94
 		model.logStep("import %p lists %t, ends %t", run, !isKilled, isLast)
-		if !isKilled {
-			before := model.advanceTimestamp()
-			model.checkImport(run)
-			model.recordCopies(run, before)
-		}
-		if isLast {
+		switch {
+		case isKilled:
 			model.running = slices.Delete(model.running, index, index+1)
+		case isLast:
+			model.finishImport(run)
+		default:
+			model.recordCopies(run)
 		}
 	}
 }
@@ -222,7 +311,7 @@ func TestRandomImportsAndPurgesMatchTheModel(t *testing.T) {
 	database, err := client.Dial(t.Context(), client.Options{Endpoints: cluster.GetEndpoints(), Timeout: time.Minute})
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = database.Close() })
-	for seed := range uint64(40) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			prefix := fmt.Sprintf("%d/", seed)
@@ -238,12 +327,32 @@ func TestRandomImportsAndPurgesMatchTheModel(t *testing.T) {
 				}
 			}()
 			model.openCutoffs = append(model.openCutoffs, model.advanceTimestamp())
+			// These seeds add backups and newer files, and commit purges after the last import has ended.
+			hasBackups, span := seed >= 40, keyspan.FromPrefix([]byte(prefix))
+			restore := newTestImporter(t, cluster, 0)
+			restore.purges.span, restore.flags.overwritesRows, restore.header = &span, false, &exportHeader{ClusterID: restore.clusterID}
+			model.backups = map[string][]client.Row{}
 			for range 50 {
-				model.runStep()
-				model.checkRows()
+				if model.runStep(); hasBackups && model.random.IntN(10) == 0 {
+					model.importNewFile()
+				}
+				if model.checkRows(); hasBackups {
+					model.checkBackups(restore)
+				}
 			}
-			for _, cutoff := range model.openCutoffs[:model.random.IntN(len(model.openCutoffs)+1)] {
+			commitCount := model.random.IntN(len(model.openCutoffs) + 1)
+			for _, cutoff := range model.openCutoffs[:commitCount] {
 				model.commitPurge(cutoff)
+			}
+			if hasBackups {
+				for len(model.running) > 0 {
+					model.finishImport(model.running[0])
+					model.checkBackups(restore)
+				}
+				for _, cutoff := range model.openCutoffs[commitCount:] {
+					model.commitPurge(cutoff)
+					model.checkRows()
+				}
 			}
 			var group sync.WaitGroup
 			for _, run := range model.running {

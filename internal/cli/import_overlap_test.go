@@ -80,7 +80,8 @@ func TestImportRemovesRowsWrittenBetweenACutoffAndItsCommit(t *testing.T) {
 	runner.requireExit(exitSuccess, "delete-range", "--prefix", "a/", "--cutoff", cutoff, "--yes")
 
 	result := finishImport(footerStart + footer)
-	require.Equal(t, exitSuccess, result.exitCode, result.stderr)
+	require.Equal(t, exitFailure, result.exitCode, result.stderr)
+	require.Contains(t, result.stderr, "all rows are done, but a purge ran during the import, whose undo has given a new timestamp to 1 row (a/00000)")
 	remaining := runner.readRows("scan", "--prefix", "a/")
 	require.Equal(t, []string{"a/00000=overwritten", "a/00001=edited", "a/new=sent"}, remaining[:min(4, len(remaining))])
 	var counts importCounts

@@ -92,6 +92,11 @@ func (filter *purgeFilter) getComparableTimestamp(row client.Row) hlc.Timestamp 
 	return min(row.Timestamp, filter.exportTimestamp)
 }
 
+// getMinUndoCutoff returns the lowest cutoff of a purge for which the import undoes its writes.
+func (filter *purgeFilter) getMinUndoCutoff() hlc.Timestamp {
+	return cmp.Or(filter.exportTimestamp, filter.startTimestamp)
+}
+
 func (filter *purgeFilter) classifyRow(row client.Row) purgeVerdict {
 	index, exportTimestamp := filter.receipts.index, filter.exportTimestamp
 	if !index.IsCoveredAfter(row.Key, filter.getComparableTimestamp(row), exportTimestamp) {
@@ -157,7 +162,7 @@ func (filter *purgeFilter) listReceipts(ctx context.Context) (err error) {
 				})
 			}
 			// An earlier cutoff, as of retention, counts from the import for the rows that are already written.
-			if hlc.Timestamp(purge.Cutoff) < cmp.Or(filter.exportTimestamp, filter.startTimestamp) {
+			if hlc.Timestamp(purge.Cutoff) < filter.getMinUndoCutoff() {
 				filter.hasEarlyCutoff = filter.hasEarlyCutoff || hlc.Timestamp(purge.CommitTimestamp) > filter.startTimestamp
 			} else if !filter.knownPurgeIDs[purge.Id] {
 				filter.knownPurgeIDs[purge.Id] = true

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/client"
 )
 
@@ -20,8 +21,30 @@ import (
 //
 // An import undoes only its own versions, so those of a finished import stay.
 
-// undoableSource is the source timestamp of a row that --overwrite has written, and may undo. No version has this timestamp.
-const undoableSource client.Timestamp = 1
+// The source timestamp of an imported row has these bits. Its other bits are those of purgeFilter.getMinUndoCutoff.
+const (
+	// undoableBit is set in no version's timestamp.
+	undoableBit client.Timestamp = pb.SourceTimestampFlag
+	// overwriteBit is set with --overwrite, whose undo restores an earlier version.
+	overwriteBit client.Timestamp = undoableBit >> 1
+)
+
+// makeUndoableSource returns the source timestamp of a row that its import undoes only for a cutoff at or above minCutoff.
+func makeUndoableSource(minCutoff client.Timestamp, overwritesRows bool) client.Timestamp {
+	source := undoableBit | min(minCutoff, overwriteBit-1) // A lower minCutoff is safe.
+	if overwritesRows {
+		source |= overwriteBit
+	}
+	return source
+}
+
+// parseUndoableSource is the inverse of makeUndoableSource.
+func parseUndoableSource(source client.Timestamp) (minCutoff client.Timestamp, overwritesRows, isUndoable bool) {
+	return source &^ (undoableBit | overwriteBit), source&overwriteBit != 0, source&undoableBit != 0
+}
+
+// isUndoSource reports whether source is that of an undo.
+func isUndoSource(source client.Timestamp) bool { return source != 0 && source&undoableBit == 0 }
 
 // versionCursor reads the versions of a key from the latest one down.
 type versionCursor struct {
@@ -149,7 +172,7 @@ func (load *importer) undoWrite(ctx context.Context, row journalRow, mayHideRow 
 		case isCurrent && mayHideRow:
 			result, err = load.restoreVersion(ctx, row, &cursor, err)
 		case isCurrent:
-			result, err = undoResult{isUndone: true}, load.deleteVersion(ctx, row, &cursor)
+			result, err = undoResult{isUndone: true}, load.deleteVersion(ctx, row, &cursor, false)
 		case err != nil:
 			return undoResult{cursor: &versionCursor{recordError: err}}, nil
 		default:
@@ -189,7 +212,7 @@ func (load *importer) seekCurrentVersion(ctx context.Context, cursor *versionCur
 			break
 		}
 		// An undo stands for the current version of its time, unless an earlier version has been undone since.
-		if source > undoableSource && slices.Min(cursor.undoneTimestamps) <= timestamp {
+		if isUndoSource(source) && slices.Min(cursor.undoneTimestamps) <= timestamp {
 			cursor.undoneTimestamps = append(cursor.undoneTimestamps, source)
 		} else if !slices.Contains(cursor.undoneTimestamps, timestamp) {
 			break
@@ -209,12 +232,14 @@ func (load *importer) restoreVersion(ctx context.Context, row journalRow, cursor
 	} else if put.Timestamp != 0 {
 		return undoResult{isUndone: true, put: put}, nil
 	}
-	return undoResult{isUndone: true, restoreError: cmp.Or(readError, err)}, load.deleteVersion(ctx, row, cursor)
+	err = cmp.Or(readError, err)
+	return undoResult{isUndone: true, restoreError: err}, load.deleteVersion(ctx, row, cursor, err != nil)
 }
 
-// recordUndo undoes row below the version at cursor, if an import may yet undo that. The key keeps its value.
+// recordUndo undoes row below the version at cursor, if the undo of that could restore row. The key keeps its value.
 func (load *importer) recordUndo(ctx context.Context, row journalRow, cursor *versionCursor) (undoResult, error) {
-	if cursor.version.SourceTimestamp != undoableSource {
+	// A purge with a cutoff at or above row.Timestamp covers row by the rule.
+	if minCutoff, overwritesRows, isUndoable := parseUndoableSource(cursor.version.SourceTimestamp); !isUndoable || !overwritesRows || minCutoff >= row.Timestamp {
 		return undoResult{}, nil
 	}
 	put, err := load.copyVersion(ctx, row, cursor)
@@ -245,14 +270,53 @@ func (load *importer) copyVersion(ctx context.Context, row journalRow, cursor *v
 	return journalRow{row.Key, written.CommitTimestamp, version.Timestamp}, nil
 }
 
-// deleteVersion deletes the key, as the undo of row.
-func (load *importer) deleteVersion(ctx context.Context, row journalRow, cursor *versionCursor) error {
+// deleteVersion deletes the key, as the undo of row. mayLoseRow is set if an earlier version may be live, which a backup can then restore.
+func (load *importer) deleteVersion(ctx context.Context, row journalRow, cursor *versionCursor, mayLoseRow bool) error {
 	var batch client.Batch
 	batch.Delete(row.Key)
 	batch.RequireTimestamp(row.Key, cursor.latestTimestamp)
-	batch.SetSourceTimestamp(row.Timestamp) // A later run must not take this for an application's delete.
+	// A later run must not take this for an application's delete, and must not load a backup of an undone version.
+	if mayLoseRow {
+		batch.SetSourceTimestamp(row.Timestamp)
+	} else {
+		batch.SetSourceTimestamp(row.Timestamp | pb.SourceTimestampFlag)
+	}
 	_, err := load.cluster.Write(ctx, &batch)
 	return err
+}
+
+// findRenewedRows returns an error if a key's row is a put of the import's undo. A purge that has fixed its cutoff before
+// that put, and commits after the import's last check, keeps the row.
+func (load *importer) findRenewedRows(ctx context.Context) error {
+	var renewed keySample
+	var maxTimestamp client.Timestamp
+	for _, chunk := range load.journal.chunks {
+		if !chunk.holdsUndos {
+			continue
+		}
+		rows, _, err := load.journal.findRows(chunk, func(journalRow) bool { return true })
+		if err != nil {
+			return err
+		}
+		isReplaced := make([]bool, len(rows))
+		startCalls(rows, func(index int, done func(error)) {
+			load.cluster.GetAsync(ctx, rows[index].Key, client.ReadOptions{}, func(result client.GetResult, err error) {
+				isReplaced[index] = err == nil && result.Row.Timestamp != rows[index].Timestamp
+				done(nil)
+			})
+		})()
+		for index, row := range rows {
+			if !isReplaced[index] {
+				renewed.addKey(row.Key)
+				maxTimestamp = max(maxTimestamp, row.Timestamp)
+			}
+		}
+	}
+	if renewed.keyCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("a purge ran during the import, whose undo has given a new timestamp to %s; any other purge "+
+		"with a cutoff before %d can miss those rows, so if there is one, repeat it with a later cutoff, or delete them", renewed.formatKeys(load.app), maxTimestamp)
 }
 
 // checkImportedRows applies the last purges to the imported rows. No later run could do that, so it waits

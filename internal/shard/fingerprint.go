@@ -39,6 +39,9 @@ func ComputeFingerprint(request *pb.WriteRequest) Fingerprint {
 		if match.RequiresHistory {
 			sums.operations += hashOperation('h', 0, 0)
 		}
+		if match.IncludesUndos {
+			sums.operations += hashOperation('u', 0, 0)
+		}
 		if match.CheckedThrough != 0 {
 			sums.operations += hashOperation('k', match.CheckedThrough, 0)
 		}

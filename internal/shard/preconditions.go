@@ -12,7 +12,8 @@ import (
 
 // evaluatePrecondition returns the failure of precondition at timestamp, or a zero result if it is met.
 func evaluatePrecondition(view *lsm.View, precondition *pb.Precondition, timestamp, gcThreshold hlc.Timestamp) (storedResult, error) {
-	_, version, isFound, err := view.Get(precondition.Key, timestamp)
+	row, isFound, err := view.GetEntry(precondition.Key, timestamp)
+	version := row.Timestamp
 	failed := storedResult{code: pb.ErrorCode_ERROR_CODE_PRECONDITION_FAILED, timestamp: version}
 	if err != nil || precondition.IfAbsent && isFound || precondition.IfTimestamp != 0 && precondition.IfTimestamp != uint64(version) {
 		return failed, err
@@ -26,16 +27,32 @@ func evaluatePrecondition(view *lsm.View, precondition *pb.Precondition, timesta
 	if view.IsCoveredAfter(precondition.Key, hlc.Timestamp(match.VersionTimestamp), committedAfter) {
 		return failed, nil
 	}
-	if match.IncludesPointDeletes && !isFound {
-		if deleted, err := view.FindPointDelete(precondition.Key, timestamp); err != nil || deleted > committedAfter {
+	lastWrite, source := version, row.GetSourceTimestamp()
+	if !isFound && (match.IncludesPointDeletes || match.IncludesUndos) {
+		if lastWrite, source, err = view.FindPointDelete(precondition.Key, timestamp); err != nil {
 			return failed, err
 		}
+	}
+	if lastWrite > committedAfter && isLastWriteMatched(match, source, !isFound) {
+		return failed, nil
 	}
 	if match.RequiresHistory && !isFound && hlc.Timestamp(match.CommittedAfter) < gcThreshold ||
 		match.CheckedThrough != 0 && hlc.Timestamp(match.CheckedThrough) < gcThreshold {
 		return storedResult{code: pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD, timestamp: gcThreshold}, nil
 	}
 	return storedResult{}, nil
+}
+
+// isLastWriteMatched reports whether match selects a put or point delete with the source timestamp source.
+func isLastWriteMatched(match *pb.PurgeMatch, source hlc.Timestamp, isDelete bool) bool {
+	if source == 0 {
+		return isDelete && match.IncludesPointDeletes
+	}
+	if isDelete && source&pb.SourceTimestampFlag != 0 {
+		// With requires_history, the matched version is one of the key's earlier ones.
+		return match.IncludesUndos && (match.RequiresHistory || uint64(source&^pb.SourceTimestampFlag) == match.VersionTimestamp)
+	}
+	return match.IncludesUndos && uint64(source) == match.VersionTimestamp
 }
 
 // getVersionID returns the ID of the version that request gives key. crossShardID is zero unless request crosses shards.

@@ -44,6 +44,36 @@ func TestPreconditionOnPointDeletes(t *testing.T) {
 	}
 }
 
+func TestPreconditionOnUndos(t *testing.T) {
+	t.Parallel()
+	const flag = pb.SourceTimestampFlag
+	for _, test := range []struct {
+		undo                                      string
+		source, version, committedAfter           uint64
+		includesUndos, requiresHistory, isRefused bool
+	}{
+		{"-k", 10, 10, 15, true, false, true},
+		{"-k", 10 | flag, 10, 15, true, false, true},
+		{"k=copy", 10, 10, 15, true, false, true},
+		{"-k", 10 | flag, 5, 15, true, true, true},
+		{"-k", 10 | flag, 10, 15, false, true, false},
+		{"-k", 10 | flag, 10, 20, true, true, false},
+		{"-k", 10 | flag, 12, 15, true, false, false},
+		{"-k", 10, 5, 15, true, true, false},
+		{"k=copy", 10, 12, 15, true, true, false},
+		{"k=imported", 10 | flag, 10, 15, true, true, false},
+	} {
+		script := newScript(t, 0)
+		script.runLine("10 write k=1")
+		require.Equal(t, "commit 20", script.commitWrite(20, test.undo, &pb.Precondition{IfTimestamp: 10, SourceTimestamp: test.source}))
+		result := script.commitWrite(21, "k=2", &pb.Precondition{IfNotPurged: &pb.PurgeMatch{
+			VersionTimestamp: test.version, CommittedAfter: test.committedAfter,
+			IncludesPointDeletes: true, IncludesUndos: test.includesUndos, RequiresHistory: test.requiresHistory,
+		}})
+		require.Equal(t, test.isRefused, result != "commit 21", "%+v: %s", test, result)
+	}
+}
+
 func TestSourceTimestampDoesNotChangeTheRule(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {

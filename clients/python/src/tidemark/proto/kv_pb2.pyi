@@ -115,18 +115,20 @@ class Precondition(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., if_timestamp: _Optional[int] = ..., if_absent: bool = ..., if_not_purged: _Optional[_Union[PurgeMatch, _Mapping]] = ..., source_timestamp: _Optional[int] = ...) -> None: ...
 
 class PurgeMatch(_message.Message):
-    __slots__ = ("version_timestamp", "committed_after", "includes_point_deletes", "requires_history", "checked_through")
+    __slots__ = ("version_timestamp", "committed_after", "includes_point_deletes", "requires_history", "checked_through", "includes_undos")
     VERSION_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     COMMITTED_AFTER_FIELD_NUMBER: _ClassVar[int]
     INCLUDES_POINT_DELETES_FIELD_NUMBER: _ClassVar[int]
     REQUIRES_HISTORY_FIELD_NUMBER: _ClassVar[int]
     CHECKED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    INCLUDES_UNDOS_FIELD_NUMBER: _ClassVar[int]
     version_timestamp: int
     committed_after: int
     includes_point_deletes: bool
     requires_history: bool
     checked_through: int
-    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ..., checked_through: _Optional[int] = ...) -> None: ...
+    includes_undos: bool
+    def __init__(self, version_timestamp: _Optional[int] = ..., committed_after: _Optional[int] = ..., includes_point_deletes: bool = ..., requires_history: bool = ..., checked_through: _Optional[int] = ..., includes_undos: bool = ...) -> None: ...
 
 class WriteRequest(_message.Message):
     __slots__ = ("id", "lowest_unanswered_sequence", "mutations", "range_deletes", "cutoff", "precondition", "purge", "home_position", "after_timestamp", "seal_change")
@@ -427,16 +429,18 @@ class ShardDescriptor(_message.Message):
     def __init__(self, id: _Optional[int] = ..., start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., generation: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[ReplicaDescriptor, _Mapping]]] = ..., next_replica_sequence: _Optional[int] = ..., lineage: _Optional[_Iterable[_Union[ShardRecovery, _Mapping]]] = ..., hold_parent_id: _Optional[int] = ...) -> None: ...
 
 class ShardRecovery(_message.Message):
-    __slots__ = ("epoch", "shard_start", "replaced_epochs", "kept_through")
+    __slots__ = ("epoch", "shard_start", "replaced_epochs", "kept_through", "unresolved_purges")
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     SHARD_START_FIELD_NUMBER: _ClassVar[int]
     REPLACED_EPOCHS_FIELD_NUMBER: _ClassVar[int]
     KEPT_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    UNRESOLVED_PURGES_FIELD_NUMBER: _ClassVar[int]
     epoch: int
     shard_start: bytes
     replaced_epochs: _containers.RepeatedScalarFieldContainer[int]
     kept_through: int
-    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., kept_through: _Optional[int] = ...) -> None: ...
+    unresolved_purges: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, epoch: _Optional[int] = ..., shard_start: _Optional[bytes] = ..., replaced_epochs: _Optional[_Iterable[int]] = ..., kept_through: _Optional[int] = ..., unresolved_purges: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Route(_message.Message):
     __slots__ = ("shard", "leader_node_id", "term")
@@ -463,15 +467,17 @@ class GetRoutesRequest(_message.Message):
     def __init__(self, span: _Optional[_Union[Span, _Mapping]] = ...) -> None: ...
 
 class GetRoutesResponse(_message.Message):
-    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp")
+    __slots__ = ("routes", "nodes", "node_id", "cluster_id", "clock_timestamp", "is_clock_unchecked")
     ROUTES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     NODE_ID_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
+    IS_CLOCK_UNCHECKED_FIELD_NUMBER: _ClassVar[int]
     routes: _containers.RepeatedCompositeFieldContainer[Route]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     node_id: int
     cluster_id: int
     clock_timestamp: int
-    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ...) -> None: ...
+    is_clock_unchecked: bool
+    def __init__(self, routes: _Optional[_Iterable[_Union[Route, _Mapping]]] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., node_id: _Optional[int] = ..., cluster_id: _Optional[int] = ..., clock_timestamp: _Optional[int] = ..., is_clock_unchecked: bool = ...) -> None: ...
