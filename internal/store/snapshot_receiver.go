@@ -7,7 +7,6 @@ import (
 
 	"github.com/minio/minlz"
 
-	pb "github.com/wilvane/tidemark/api/tidemarkpb"
 	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/identity"
@@ -181,7 +180,7 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the node has failed")
 	case store.isRemovedFrom(snapshot.state.Descriptor, snapshot.spec.ReplicaID):
 		return makeRefusal("the replica has been removed from its shard")
-	case local == nil && !store.hasSpaceForReplica(snapshot):
+	case store.maintenance.isDiskFull && local == nil:
 		if snapshot.isFromLeader {
 			store.removeKeptFilesForSnapshot()
 		}
@@ -198,22 +197,6 @@ func (store *Store) checkSnapshot(snapshot *incomingSnapshot) *storepb.SnapshotR
 		return makeRefusal("the replica first applies a split from its log")
 	}
 	return nil
-}
-
-// hasSpaceForReplica reports whether snapshot may create a replica. That needs free space above the reserve. A voter's is a repair,
-// so the kept log that it replaces counts as free, and its transfer may end in the reserve, like a catch-up.
-func (store *Store) hasSpaceForReplica(snapshot *incomingSnapshot) bool {
-	if !store.maintenance.isDiskFull {
-		return true
-	}
-	if snapshot.state.Descriptor.FindReplica(store.options.NodeID).Role != pb.ReplicaRole_REPLICA_ROLE_VOTER {
-		return false
-	}
-	if store.incoming[snapshot.spec.ShardID] == snapshot {
-		return true
-	}
-	kept, usage := store.findKeptLog(snapshot), store.maintenance.diskUsage
-	return kept != nil && usage.AvailableBytes+uint64(kept.GetBytes()) >= store.options.Budgets.getDiskReserve(usage)
 }
 
 // discardCorruptTables makes room for the snapshot that rebuilds a corrupt replica. Its tables serve nothing, but stay
