@@ -8,7 +8,8 @@ State: fixed
 
 **Cause:** A new process may have another disk, so its first report voids the running erasure epoch. The node was never silent long enough to count as unreachable.
 
-**Fix:** The receipt names each node whose process is newer than the last epoch with a result. The wait itself stays, as for [a node that is down](bug-unrelated-failure-delays-erasure.md).
+**Fix:** The receipt names the node that has voided an epoch last, until a later one has a result. A first version named every process that was newer than the last result.
+A model tester of that fix got all five nodes after a restart of the cluster. The wait itself stays, as for [a node that is down](bug-unrelated-failure-delays-erasure.md).
 
 **Test:** `TestReceiptNamesTheNodeThatKeepsRestarting` in `internal/simulation`.
 

@@ -58,8 +58,8 @@ type service struct {
 	// epochWatermarks is the result of the last epoch, which may not be committed yet.
 	epochWatermarks   watermark.Map
 	erasureWriteCount int
-	// resultEpoch is the last epoch that had a result.
-	resultEpoch uint64
+	// fencedNode is the last node that has voided an epoch, until a later one has a result.
+	fencedNode identity.NodeID
 }
 
 // operation changes records. respond may be nil; otherwise it gets the result once the change is durable.

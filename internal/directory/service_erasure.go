@@ -58,7 +58,7 @@ func (service *service) collectErasureEvidence(respond func(*directorypb.Service
 			case node.IsErased:
 				continue
 			case service.getSummary(id) != nil:
-				described.Reported, described.HasRestarted = service.nodes[id].watermarks, service.nodes[id].firstEpoch > service.resultEpoch
+				described.Reported, described.HasRestarted = service.nodes[id].watermarks, id == service.fencedNode
 			case !hasAllReports: // It may merely be late.
 				described.Reported = evidence.Cluster
 			}
@@ -102,7 +102,7 @@ func (service *service) observeWatermarks(report *directorypb.Report, done func(
 // earlier process of the node, whose reports may still be in flight, may have had another disk.
 func (service *service) fenceEpoch(node identity.NodeID) {
 	service.erasureEpoch += 2
-	service.nodes[node].firstEpoch = service.erasureEpoch
+	service.nodes[node].firstEpoch, service.fencedNode = service.erasureEpoch, node
 }
 
 // hasNoRows reports whether the latest process of node that the service knows of has reported that.
@@ -143,7 +143,7 @@ func (service *service) advanceErasure() {
 		return
 	}
 	if result.Base != 0 {
-		service.resultEpoch = service.erasureEpoch
+		service.fencedNode = 0
 	}
 	widened := service.widenToShards(result)
 	service.erasureEpoch, service.epochWatermarks = service.erasureEpoch+1, widened

@@ -13,10 +13,11 @@ func TestReceiptNamesTheNodeThatKeepsRestarting(t *testing.T) {
 	runScenario(t, shortenHistory, func(scenario *scenario) {
 		restarting := scenario.machines[4]
 		scenario.putKey(1, 1)
-		restarting.kill(time.Millisecond)
-		scenario.machines[3].kill(time.Millisecond) // A single restart is not named for long.
-		scenario.runFor(10 * time.Second)
 		receipt := scenario.purgeKeys(1, 2)
+		for _, machine := range scenario.machines { // No epoch has a result after this restart either.
+			machine.kill(time.Millisecond)
+		}
+		scenario.runFor(time.Second)
 		for endTime := scenario.getTime() + 2*scenario.erasureDeadline; scenario.getTime() < endTime; {
 			restarting.kill(time.Millisecond)
 			scenario.runFor(1500 * time.Millisecond)

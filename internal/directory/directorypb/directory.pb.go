@@ -1881,7 +1881,7 @@ type NodeEvidence struct {
 	Reported *Watermarks `protobuf:"bytes,2,opt,name=reported,proto3" json:"reported,omitempty"`
 	// As in NodeRecord.
 	Regressed *Watermarks `protobuf:"bytes,3,opt,name=regressed,proto3" json:"regressed,omitempty"`
-	// The node's process is newer than the last epoch that had a result.
+	// The node is the last whose restart has voided an epoch, and no later epoch has had a result.
 	HasRestarted  bool `protobuf:"varint,4,opt,name=has_restarted,json=hasRestarted,proto3" json:"has_restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
