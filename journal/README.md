@@ -138,15 +138,20 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
+| [A node that lost its manifest does not rebuild a replica that fits on its disk](bug-kept-log-blocks-rebuild.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
+| [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
+| [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
 | [A node that cannot reach the directory enforces old roles without a time limit](bug-stale-roles-without-directory.md) | open |
+| [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
+| [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
@@ -158,6 +163,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
+| [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](bug-kept-log-rewrite-memory.md) | partly fixed |
 | [The largest cross-shard batch of small keys takes a node beyond its memory](bug-known-batch-memory.md) | partly fixed |
 | [A node served the log of another cluster](bug-known-foreign-file.md) | partly fixed |
 | [Cross-shard calls stall while some links of a node stay cut](bug-known-partial-partition.md) | partly fixed |
@@ -170,6 +176,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
+| [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | partly fixed |
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
@@ -198,6 +205,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A purge without a fence took effect after its half-closed stream was cancelled](bug-cancelled-stream-purge.md) | fixed |
 | [The default `--memory` ignored `memory.high`](bug-cgroup-memory-high.md) | fixed |
 | [`CheckPurge` contradicted `Write` for a named batch](bug-check-purge-mutations.md) | fixed |
+| [The retries of a checkpoint spend the space for a node's next start](bug-checkpoint-retries-fill-disk.md) | fixed |
 | [A node that returned after a recovery stopped at the next split](bug-child-overlaps-widening-parent.md) | fixed |
 | [One recovery gave up a split and also recovered its child](bug-child-survives-given-up-split.md) | fixed |
 | [Commands fixed their cutoff after dialling](bug-cli-dial-cutoff.md) | fixed |
@@ -250,6 +258,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A silent leader misdated an export](bug-export-silent-leader.md) | fixed |
 | [A simulated fault outlasted the end of the faults](bug-extension-outlasts-faults.md) | fixed |
 | [Three wrong clocks of a large cluster set a restarted node's time](bug-first-clocks-of-large-cluster.md) | fixed |
+| [The first `recover` failed after one of two nodes had rebooted](bug-first-recover-fails.md) | fixed |
 | [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
 | [Five voters became four after an address was reused](bug-five-voters-shrink.md) | fixed |
 | [Five new voters became four if the directory's leader was lost at once](bug-five-voters-shrink-early.md) | fixed |
@@ -320,6 +329,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A replica that was behind let a purge pass the size limit](bug-limit-stale-replica.md) | fixed |
 | [After a recovery, a tenant's routes contain a key of another tenant](bug-lineage-reveals-keys.md) | fixed |
 | [A search of purges read far more receipts than its page holds](bug-list-purges-memory.md) | fixed |
+| [A local cluster that `b80e273` had grown did not start after a reboot](bug-local-short-list.md) | fixed |
 | [`local start` failed after a decommission](bug-local-start-decommissioned.md) | fixed |
 | [A local cluster that had used `--recovery-timeout` could not start](bug-local-upgrade-stored-setting.md) | fixed |
 | [An old manifest with an earlier replica dropped the newer log, and recorded no loss](bug-manifest-earlier-replica.md) | fixed |
@@ -345,6 +355,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [One flipped bit kept a node on a tight disk down](bug-one-bit-refuses-start.md) | fixed |
 | [A limit of 1,024 open files ends the cluster](bug-open-file-limit.md) | fixed |
 | [Overdue log segments are released one at a time](bug-overdue-segments-released-singly.md) | fixed |
+| [Overload freed the name of a purge whose outcome was unknown](bug-overload-frees-unknown-name.md) | fixed |
 | [A named purge that failed as overloaded kept its name's cutoff](bug-overloaded-purge-keeps-name.md) | fixed |
 | [An abandoned transfer logs an entry that no follower can receive](bug-oversized-log-entry.md) | fixed |
 | [A deposed leader kept an overwritten Rejoin](bug-overwritten-rejoin-retained.md) | fixed |
@@ -387,6 +398,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The rerun of a named purge with an unknown outcome took a later cutoff](bug-rerun-later-cutoff.md) | fixed |
 | [A restart between the snapshots of a parent and its child made the child Unproven](bug-restart-between-split-snapshots.md) | fixed |
 | [A restart cancelled the rebuild of a corrupt replica, and corrupt replicas discarded the last copies of a write](bug-restart-forgets-corruption.md) | fixed |
+| [The restart before a growth from two nodes to three stopped the cluster](bug-restart-needs-recover.md) | fixed |
 | [The directory refused every report of a machine that was restored with its memory](bug-restored-memory-reports-refused.md) | fixed |
 | [A first segment that was put back hid the rest of the log](bug-returned-segment-hides-log.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
@@ -404,15 +416,16 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A node on a tight disk ignored the log that it had set aside](bug-set-aside-no-room.md) | fixed |
 | [Erasure waited while several links were cut and no voter reached all replicas](bug-several-cut-links.md) | fixed |
 | [A purge passed `--max-shards` on a node that had missed a split](bug-shard-limit-old-routes.md) | fixed |
+| [Shards kept two voters under a leader with two addresses in `--join`](bug-shards-stay-at-two.md) | fixed |
 | [Replicas that share a corrupt table were not rebuilt on a disk that cannot hold them twice](bug-shared-corrupt-table-rebuild.md) | fixed |
 | [One start with a short or old manifest erased the intact tables](bug-short-manifest-erases-tables.md) | fixed |
+| [Purges of 500 short spans took every node to three times its memory](bug-short-spans-exceed-memory.md) | fixed |
 | [Two checks of the simulation are weaker than their promises](bug-simulation-loosened-checks.md) | fixed |
 | [A purge of large, very compressible values passed the size limit](bug-size-limit-compressible.md) | fixed |
 | [A purge far above the size limit was accepted](bug-size-limit-missed.md) | fixed |
 | [A restarted node that missed a split could not vote for the child](bug-skipped-split-unproven.md) | fixed |
 | [A call on receipts or holds that needed over 5 s never succeeded](bug-slow-receipt-call.md) | fixed |
 | [The Go client repeats a call whose response is slow, until its deadline](bug-slow-response-repeated.md) | fixed |
-| [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | fixed |
 | [Snapshots of large values overflow the send queue, and restart for ever](bug-snapshot-queue-livelock.md) | fixed |
 | [Snapshots of large values time each other out at a low rate limit](bug-snapshot-timeout-livelock.md) | fixed |
 | [`recover` succeeded although no node had the directory](bug-sole-node-directory-table.md) | fixed |
