@@ -125,3 +125,24 @@ func TestFailedRerunOfANamedPurgeReportsTheCutoffOfItsClaim(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutcomeUnknown)
 	require.Equal(t, Timestamp(claimedCutoff), result.Cutoff)
 }
+
+func TestNamedPurgeReleasesItsClaimOnlyAfterACertainRefusal(t *testing.T) {
+	const success, unknown = pb.ErrorCode_ERROR_CODE_UNSPECIFIED, pb.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	const diskFull, denied = pb.ErrorCode_ERROR_CODE_DISK_FULL, pb.ErrorCode_ERROR_CODE_PERMISSION_DENIED
+	for expected, codes := range map[error][]pb.ErrorCode{
+		ErrDiskFull: {success, diskFull, success}, ErrUnavailable: {success, diskFull, denied}, ErrOutcomeUnknown: {success, unknown, diskFull},
+	} {
+		var writeCount atomic.Int32
+		cluster := startScriptedCluster(t, func(uint32, *pb.Request) *pb.Response {
+			if code := codes[min(int(writeCount.Add(1)), len(codes))-1]; code != success {
+				return &pb.Response{Error: pb.NewError(code, "injected")}
+			}
+			return &pb.Response{Write: &pb.WriteResponse{Cutoff: testTimestamp}}
+		})
+		_, err := cluster.dial(t, Options{}).Write(t.Context(), makeNamedPurge())
+		require.ErrorIs(t, err, expected)
+		writes := cluster.waitForWrites(t, len(codes))
+		require.True(t, writes[1].Purge.KeepsClaim)
+		require.Equal(t, codes[1] == diskFull, writes[len(writes)-1].Purge.ReleasesClaim)
+	}
+}

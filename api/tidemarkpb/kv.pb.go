@@ -848,7 +848,12 @@ type PurgeOptions struct {
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// For a named write without seal: store the cutoff under the name, and remove nothing. The response has no
 	// commit_timestamp, unless an earlier run has committed. A client sends this first, and then the write without it.
-	ClaimsOnly    bool `protobuf:"varint,13,opt,name=claims_only,json=claimsOnly,proto3" json:"claims_only,omitempty"`
+	ClaimsOnly bool `protobuf:"varint,13,opt,name=claims_only,json=claimsOnly,proto3" json:"claims_only,omitempty"`
+	// For the write after claims_only: a refusal leaves the name with its cutoff, because the response may be lost.
+	KeepsClaim bool `protobuf:"varint,14,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
+	// With claims_only: free the name instead, after this client's write with keeps_claim was refused and no attempt
+	// has an unknown outcome. The cutoff of an earlier run stays, unless a seal or the precondition refused the write.
+	ReleasesClaim bool `protobuf:"varint,15,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +947,20 @@ func (x *PurgeOptions) GetFence() *Fence {
 func (x *PurgeOptions) GetClaimsOnly() bool {
 	if x != nil {
 		return x.ClaimsOnly
+	}
+	return false
+}
+
+func (x *PurgeOptions) GetKeepsClaim() bool {
+	if x != nil {
+		return x.KeepsClaim
+	}
+	return false
+}
+
+func (x *PurgeOptions) GetReleasesClaim() bool {
+	if x != nil {
+		return x.ReleasesClaim
 	}
 	return false
 }
@@ -2781,7 +2800,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xce\x02\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\x96\x03\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2794,7 +2813,10 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04seal\x18\v \x01(\bR\x04seal\x12(\n" +
 	"\x05fence\x18\f \x01(\v2\x12.tidemark.v1.FenceR\x05fence\x12\x1f\n" +
 	"\vclaims_only\x18\r \x01(\bR\n" +
-	"claimsOnly\"\x8e\x01\n" +
+	"claimsOnly\x12\x1f\n" +
+	"\vkeeps_claim\x18\x0e \x01(\bR\n" +
+	"keepsClaim\x12%\n" +
+	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +

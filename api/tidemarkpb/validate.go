@@ -238,6 +238,10 @@ func (request *WriteRequest) validateRangeDeletes() *Error {
 		return newInvalidError("purge.name is %q, but the write has no range_deletes", name)
 	case request.Purge.GetClaimsOnly() && (name == "" || request.Purge.Seal):
 		return newInvalidError("purge.claims_only is set, but needs purge.name and excludes purge.seal")
+	case request.Purge.GetKeepsClaim() && (name == "" || request.Purge.Seal):
+		return newInvalidError("purge.keeps_claim is set, but needs purge.name and excludes purge.seal")
+	case request.Purge.GetReleasesClaim() && !request.Purge.ClaimsOnly:
+		return newInvalidError("purge.releases_claim is set, but needs purge.claims_only")
 	case len(argument) > MaxPurgeNameBytes:
 		return newInvalidError("purge.cutoff_argument has %d bytes, above the limit of %d", len(argument), MaxPurgeNameBytes)
 	}

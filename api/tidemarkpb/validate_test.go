@@ -43,6 +43,8 @@ func TestValidateRefusesAndNamesTheParameter(t *testing.T) {
 		"cutoff is 1700000000000, below the limit":                 {RangeDeletes: spans, Cutoff: 1_700_000_000_000},
 		"but the write has no range_deletes":                       {Mutations: puts, Cutoff: validTimestamp},
 		"needs purge.name":                                         {RangeDeletes: spans, Purge: &PurgeOptions{ClaimsOnly: true}},
+		"keeps_claim is set":                                       {RangeDeletes: spans, Purge: &PurgeOptions{KeepsClaim: true}},
+		"needs purge.claims_only":                                  {RangeDeletes: spans, Purge: &PurgeOptions{Name: "n", ReleasesClaim: true}},
 		"excludes purge.seal":                                      {RangeDeletes: spans, Purge: &PurgeOptions{Name: "n", Seal: true, ClaimsOnly: true}},
 		`purge.name is "n"`:                                        {Mutations: puts, Purge: &PurgeOptions{Name: "n"}},
 		"purge.name has 8193 bytes":                                {RangeDeletes: spans, Purge: &PurgeOptions{Name: string(longKey)}},

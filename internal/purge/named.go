@@ -93,6 +93,10 @@ func (named *namedWrite) runAttempt() {
 		return
 	}
 	named.readName(func() {
+		if named.write.Purge.ReleasesClaim {
+			named.releaseClaim()
+			return
+		}
 		if isSameID(named.receipt.GetId(), named.proposed.Id) {
 			named.answerFromName()
 			return
@@ -254,7 +258,7 @@ func (named *namedWrite) inheritClaim() {
 func (named *namedWrite) claimAndSend(claim *purgepb.Claim) {
 	named.service.validatePurge(named.write, claim.Cutoff, func(failure *pb.Error) {
 		switch {
-		case isUnrecordedRefusal(failure.GetCode()) && named.claim != nil && !claim.IsInherited: // The run's earlier ID is cancelled.
+		case isUnrecordedRefusal(failure.GetCode()) && named.claim != nil && !named.keepsClaim(claim): // The run's earlier ID is cancelled.
 			named.replaceClaim(&purgepb.Claim{}, func() { named.respondIfFailed(failure) })
 		case !named.respondIfFailed(failure):
 			named.replaceClaim(claim, named.sendWrite)
@@ -282,7 +286,7 @@ func (named *namedWrite) handleAnswer(answer *pb.Response) {
 		respondWithClaimKept("a retry can complete the run")
 		return
 	}
-	if !isUnrecordedRefusal(answer.Error.GetCode()) || named.claim.IsInherited {
+	if !isUnrecordedRefusal(answer.Error.GetCode()) || named.keepsClaim(named.claim) {
 		named.handleResult(answer)
 		return
 	}
@@ -294,6 +298,35 @@ func (named *namedWrite) handleAnswer(answer *pb.Response) {
 			named.replaceClaim(&purgepb.Claim{}, func() { named.respond(answer) })
 		default:
 			named.runAttempt()
+		}
+	})
+}
+
+// keepsClaim reports whether claim outlasts an unrecorded refusal of the request.
+func (named *namedWrite) keepsClaim(claim *purgepb.Claim) bool {
+	return claim.IsInherited || named.write.Purge.KeepsClaim
+}
+
+// releaseClaim frees the name as the refusal of the client's write would have without keeps_claim.
+func (named *namedWrite) releaseClaim() {
+	respond := func() { named.respond(&pb.Response{Write: &pb.WriteResponse{}}) }
+	claim := named.claim
+	if claim == nil || claim.ClientId != named.proposed.ClientId || !bytes.Equal(claim.Fingerprint, named.proposed.Fingerprint) {
+		respond()
+		return
+	}
+	isFirstRun, fetchResult := !claim.IsInherited && named.isRetryOfClaim(), named.service.options.Coordinator.FindResult
+	if isFirstRun {
+		fetchResult = named.service.options.Coordinator.CancelWrite
+	}
+	fetchResult(named.makeWrite(claim), func(result *pb.Response, failure *pb.Error) {
+		switch code := result.GetError().GetCode(); {
+		case named.respondIfFailed(failure):
+		case isRecordedRefusal(code), isFirstRun && (code == pb.ErrorCode_ERROR_CODE_ABORTED || code == pb.ErrorCode_ERROR_CODE_BELOW_GC_THRESHOLD):
+			named.replaceClaim(&purgepb.Claim{}, respond)
+		case isFirstRun && named.respondIfFailed(result.GetError()):
+		default:
+			respond()
 		}
 	})
 }
@@ -314,7 +347,7 @@ func isRecordedRefusal(code pb.ErrorCode) bool {
 // handleResult continues after an answer to the request's own ID.
 func (named *namedWrite) handleResult(result *pb.Response) {
 	switch code := result.Error.GetCode(); {
-	case isRecordedRefusal(code) && named.ownsClaim():
+	case isRecordedRefusal(code) && named.ownsClaim() && !named.write.Purge.KeepsClaim:
 		// The caller learns of the failure only once the name is free.
 		named.replaceClaim(&purgepb.Claim{}, func() { named.respond(result) })
 	case code == pb.ErrorCode_ERROR_CODE_ABORTED && named.write.Id == nil:

@@ -245,3 +245,46 @@ def test_timestamp_far_ahead_of_the_clocks_does_not_hide_lower_ones(proxy: Proxy
     first = proxied.put(b"far-ahead/1", b"")
     proxied.put(b"far-ahead/2", b"")
     assert proxy.writes[-1].after_timestamp == first.commit_timestamp
+
+
+@pytest.mark.parametrize(
+    ("codes", "expected"),
+    [
+        ([None, kv_pb2.ERROR_CODE_DISK_FULL, None], tidemark.DiskFullError),
+        ([None, kv_pb2.ERROR_CODE_DISK_FULL, kv_pb2.ERROR_CODE_PERMISSION_DENIED], tidemark.UnavailableError),
+        ([None, kv_pb2.ERROR_CODE_OUTCOME_UNKNOWN, kv_pb2.ERROR_CODE_DISK_FULL], tidemark.OutcomeUnknownError),
+    ],
+)
+def test_named_purge_releases_its_claim_only_after_a_certain_refusal(
+    client: Client, monkeypatch: pytest.MonkeyPatch, codes: list[int | None], expected: type[Exception]
+) -> None:
+    flags: list[tuple[bool, bool]] = []
+
+    def call_method(_method: str, request: Any, _response_type: Any, retry: Retry) -> kv_pb2.WriteResponse:
+        while True:
+            flags.append((request.purge.keeps_claim, request.purge.releases_claim))
+            if (code := codes[len(flags) - 1]) is None:
+                return kv_pb2.WriteResponse()
+            retry.wait_after_failure(AttemptError(code, "injected"))
+
+    monkeypatch.setattr(client._connection, "call_method", call_method)
+    with pytest.raises(expected):
+        client.delete_range(Span.from_prefix(b"refused/"), name="refused", cutoff=time.time_ns())
+    assert flags == [(False, False), (True, False), (True, expected is not tidemark.OutcomeUnknownError)]
+
+
+@pytest.mark.parametrize("is_refusal_lost", [False, True])
+def test_rerun_has_the_first_cutoff_only_if_the_refusal_was_lost(
+    client: Client, proxy: Proxy, proxied: Client, is_refusal_lost: bool
+) -> None:
+    name = f"lost-refusal-{is_refusal_lost}"
+    span, sealed_span = Span.from_prefix(f"{name}/rows/".encode()), Span.from_prefix(f"{name}/sealed/".encode())
+    batch = tidemark.Batch().delete_range(span).put(f"{name}/sealed/marker".encode(), b"").set_purge_name(name)
+    client.create_seal(sealed_span)
+    proxy.forwards_claims, proxy.faults = True, [lambda: None, kv_pb2.ERROR_CODE_REQUEST_EXPIRED]
+    with pytest.raises(tidemark.OutcomeUnknownError if is_refusal_lost else tidemark.SealedError):
+        (proxied if is_refusal_lost else client).write(batch)
+    client.remove_seal(sealed_span)
+    client.put(f"{name}/rows/new".encode(), b"")
+    client.write(batch)
+    assert client.count_rows(span) == int(is_refusal_lost)

@@ -180,6 +180,28 @@ test("a request above gRPC's size limit is refused before it is sent", async () 
   await assert.rejects(db.getRow(Buffer.alloc(18 << 20)), { code: "INVALID_ARGUMENT", message: /^key has 18874368 bytes/ });
 });
 
+test("a named purge releases its claim only after a certain refusal", async (context) => {
+  for (const [secondCode, thirdCode, expectedCode] of [
+    ["DISK_FULL", undefined, "DISK_FULL"],
+    ["DISK_FULL", "PERMISSION_DENIED", "UNAVAILABLE"],
+    ["OUTCOME_UNKNOWN", "DISK_FULL", "OUTCOME_UNKNOWN"],
+  ]) {
+    const { commitTimestamp: cutoff } = await putAll();
+    const codes = [undefined, secondCode, thirdCode];
+    const flags: boolean[][] = [];
+    const node = { write: ({ purge }: Batch) => flags.push([Boolean(purge?.keepsClaim), Boolean(purge?.releasesClaim)]) };
+    const target = db as unknown as { callNode(...values: unknown[]): Promise<unknown> };
+    context.mock.method(target, "callNode", async (...values: unknown[]) => {
+      (values.at(-1) as (node: unknown) => void)(node);
+      const code = codes.shift();
+      return code ? Promise.reject(new TidemarkError(code, "injected")) : { commitTimestamp: "0" };
+    });
+    await assert.rejects(db.write({ rangeDeletes: [span], cutoff, purge: { name: "refused" } }), { code: expectedCode });
+    assert.deepEqual(flags, [[false, false], [true, false], secondCode === "DISK_FULL" ? [false, true] : [true, false]]);
+    context.mock.restoreAll();
+  }
+});
+
 test("a scan without a span is refused", async () => {
   for (const request of [{}, { span: null }]) {
     await assert.rejects(db.scanRows(request).next(), { code: "INVALID_ARGUMENT", message: /^span is/ });

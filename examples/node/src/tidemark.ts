@@ -41,6 +41,7 @@ const CHANNEL_OPTIONS = {
   "grpc.keepalive_permit_without_calls": 1,
   "grpc.use_local_subchannel_pool": 1,
 };
+const RELEASING_CODES = new Set(["INVALID_ARGUMENT", "DISK_FULL", "PRECONDITION_FAILED", "SEALED", "BELOW_GC_THRESHOLD"]);
 const RETRYABLE_CODES = new Set(["UNAVAILABLE", "OVERLOADED", "CONFLICT", "OUTCOME_UNKNOWN"]);
 const REFUSAL_CODES = new Set(["INVALID_ARGUMENT", "PERMISSION_DENIED", "CLOSED"]);
 
@@ -68,6 +69,11 @@ export class TidemarkError extends Error {
   ) {
     super(message);
   }
+}
+
+function makeInterruptionError(refusal: TidemarkError): TidemarkError {
+  const message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff";
+  return new TidemarkError("UNAVAILABLE", `${message}: ${refusal.message}`);
 }
 
 function convertError(error: grpc.ServiceError): TidemarkError {
@@ -212,8 +218,16 @@ export class Tidemark {
       if (earlier.commitTimestamp !== "0") {
         return earlier;
       }
+      // A node cannot tell whether its refusal arrives, so the claim lasts until the client releases it.
+      return this.sendWrite({ ...batch, purge: { ...batch.purge, keepsClaim: true } }, deadline, true).catch(async (error: TidemarkError) => {
+        if (RELEASING_CODES.has(error.code)) {
+          const release = { ...batch, purge: { ...batch.purge, claimsOnly: true, releasesClaim: true } };
+          await this.sendWrite(release, deadline).catch(() => Promise.reject(makeInterruptionError(error)));
+        }
+        throw error;
+      });
     }
-    return this.sendWrite(batch, deadline, Boolean(batch.purge?.name && !batch.purge.seal));
+    return this.sendWrite(batch, deadline);
   }
 
   /** A refused call has changed nothing, so a purge that may have claimed its name fails as UNAVAILABLE instead. */
@@ -233,8 +247,7 @@ export class Tidemark {
         return await this.retryCall<WriteResponse__Output>((node, ...rest) => node.write(request, ...rest), deadline, observeFailure);
       } catch (error) {
         if (error instanceof TidemarkError && (error.code === "OVERLOADED" ? mayHoldName : error.code === "PERMISSION_DENIED" && hasClaim)) {
-          const message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff";
-          throw new TidemarkError("UNAVAILABLE", `${message}: ${error.message}`);
+          throw makeInterruptionError(error);
         }
         if (!(error instanceof TidemarkError) || Date.now() >= deadline) {
           throw error;

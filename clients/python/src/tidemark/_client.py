@@ -16,12 +16,15 @@ from google.protobuf.message import Message
 from tidemark._batch import Batch
 from tidemark._connection import Connection, Response
 from tidemark._errors import (
+    BelowGCThresholdError,
     CutoffTimeoutError,
+    DiskFullError,
     InvalidArgumentError,
     OutcomeUnknownError,
     OverloadedError,
     PermissionDeniedError,
     PreconditionFailedError,
+    SealedError,
     TidemarkError,
     UnavailableError,
     UnfinishedChangeError,
@@ -50,6 +53,8 @@ _MAX_BATCH_BYTES, _OPERATION_BYTES = 16 << 20, 16
 _ERASURE_POLL_SECONDS = 1.0
 _MAX_PAGE_BYTES = 1 << 20
 _MAX_KEY_BYTES, _MAX_MULTI_GET_KEY_COUNT = 8 << 10, 1000
+# The refusals after which a named purge releases its claim. A node cannot tell whether its refusal arrives.
+_RELEASING_ERRORS = (InvalidArgumentError, DiskFullError, PreconditionFailedError, SealedError, BelowGCThresholdError)
 
 
 class Client:
@@ -153,7 +158,7 @@ class Client:
                     result = self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
                     if request.purge.claims_only and not result.commit_timestamp:  # A rerun now has this cutoff.
                         request.purge.claims_only = retry.may_have_applied = False
-                        claimed_cutoff = result.cutoff
+                        request.purge.keeps_claim, claimed_cutoff = True, result.cutoff
                         continue
                     return WriteResult(result.commit_timestamp, result.cutoff or None, result.purge_id or None, result.already_run)
         except TidemarkError as failure:
@@ -162,13 +167,23 @@ class Client:
                 error = OutcomeUnknownError(f"the write may have been applied: {failure}")
             elif request.purge.claims_only and isinstance(failure, OutcomeUnknownError):
                 error = UnavailableError(f"the purge removed nothing, because the claim of its name is not confirmed: {failure}")
-            elif (claimed_cutoff is not None and isinstance(failure, (OverloadedError, PermissionDeniedError))) or (
-                request.purge.name and isinstance(failure, OverloadedError) and not retry.has_only_overloads
+            elif (
+                (claimed_cutoff is not None and isinstance(failure, (OverloadedError, PermissionDeniedError)))
+                or (request.purge.name and isinstance(failure, OverloadedError) and not retry.has_only_overloads)
+                or (claimed_cutoff is not None and isinstance(failure, _RELEASING_ERRORS) and not self._release_claim(request, retry))
             ):  # A refused call has changed nothing.
                 message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff"
                 error = UnavailableError(f"{message}: {failure}")
             error.cutoff = claimed_cutoff or request.cutoff or None
             raise error from None
+
+    def _release_claim(self, request: kv_pb2.WriteRequest, retry: Retry) -> bool:
+        """Return whether the name is as before the run, whose write with keeps_claim was refused."""
+        request.purge.claims_only = request.purge.releases_claim = True
+        with self._sequencer.assign_id(request), suppress(AttemptError, TidemarkError):
+            self._connection.call_method("KeyValue/Write", request, kv_pb2.WriteResponse, retry)
+            return True
+        return False
 
     def _set_default_cutoff(self, request: kv_pb2.WriteRequest, start_time: float) -> None:
         if request.purge.name:
