@@ -72,7 +72,7 @@ func TestLostReplicaIsRebuiltIntoTheReserve(t *testing.T) {
 			cluster.world.RunFor(time.Second)
 			damaged := cluster.listFollowers()[0]
 			damaged.kill()
-			written := cluster.fillShard()
+			cluster.fillShard()
 			removeFiles("MANIFEST")(damaged)
 			cluster.fillDisk(damaged, freeBytes)
 			cluster.waitForLeader().store.options.Budgets.SnapshotBytesPerSecond = 512 << 10 // The disk is measured during the transfer.
@@ -82,7 +82,7 @@ func TestLostReplicaIsRebuiltIntoTheReserve(t *testing.T) {
 			assert.True(knownbug.ExpectFailure(t, "kept-log-blocks-rebuild"), damaged.isVerified())
 			require.NoError(t, damaged.fileSystem.Remove("/data/filler"))
 			cluster.waitUntil("the rebuild", time.Minute, damaged.isVerified)
-			cluster.requireValueOnReplica(damaged, "row399", written, makeIncompressibleValue(8<<10))
+			cluster.requireValueOnReplica(damaged, "row399", cluster.put("later", "value"), makeIncompressibleValue(8<<10))
 		})
 	}
 }
