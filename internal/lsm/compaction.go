@@ -82,7 +82,7 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 		inputs, priority, readThreshold = unreadable, erasurePriority, options.ReadThreshold
 	}
 	var reclamationBytes int64
-	if reclaimed, outputBytes := view.selectReclamation(options, tree.shadowed.Load()); reclaimed != nil && options.IsDiskFull {
+	if reclaimed, outputBytes := view.selectReclamation(options); reclaimed != nil && options.IsDiskFull {
 		inputs, priority, reclamationBytes, readThreshold = reclaimed, fullDiskPriority, outputBytes, 0
 	} else if len(inputs) == 0 {
 		inputs, priority, reclamationBytes = reclaimed, 0, outputBytes

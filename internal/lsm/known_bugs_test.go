@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -95,4 +96,37 @@ func TestScansAtVaryingTimestampsBehindManyTombstonesAreCheap(t *testing.T) {
 		pageCount += shard.countPagesForRows(nil, 0, lastTimestamp-1-3000*index, 1)
 	}
 	assert.Equal(knownbug.ExpectFailure(t, "overlap-read-latency"), scanCount, pageCount)
+}
+
+func TestPointDeletesOfLargeRowsFreeTheirSpace(t *testing.T) {
+	const rowCount, rowsPerLargeRow = 20_000, 100
+	isReclaimed := func(deleteRow func(shard *fixture, key string)) bool {
+		shard, largeValue := newFixture(t), make([]byte, 32<<10)
+		random := rand.NewChaCha8([32]byte{})
+		for row := range rowCount {
+			if key := fmt.Sprintf("%05d", row); row%rowsPerLargeRow != 0 {
+				shard.putKeys(1, key)
+			} else {
+				_, _ = random.Read(largeValue)
+				shard.Put([]byte(key), largeValue, 1, tombstone.RequestID{})
+			}
+		}
+		shard.publishCheckpoint(0)
+		initialBytes := shard.peekView().tables[0].file.FileBytes
+		for row := 0; row < rowCount; row += rowsPerLargeRow {
+			deleteRow(shard, fmt.Sprintf("%05d", row))
+		}
+		shard.publishCheckpoint(10)
+		if compaction := shard.PlanCompaction(PlanOptions{MinReclaimedFraction: 0.5, MaxReclamationBytes: 1 << 30}); compaction != nil {
+			require.NoError(t, compaction.Run())
+		}
+		var finalBytes int64
+		for _, live := range shard.peekView().tables {
+			finalBytes += live.file.FileBytes
+		}
+		return finalBytes < initialBytes/2
+	}
+	require.True(t, isReclaimed(func(shard *fixture, key string) { shard.deleteRange(key, key+"\x00", 2) }))
+	assert.True(knownbug.ExpectFailure(t, "point-delete-reclamation"),
+		isReclaimed(func(shard *fixture, key string) { shard.Delete([]byte(key), 2, tombstone.RequestID{}) }))
 }

@@ -1,8 +1,6 @@
 package lsm
 
 import (
-	"slices"
-
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/table"
 )
@@ -18,41 +16,34 @@ func (tree *Tree) FreesSpace(current, next hlc.Timestamp, minBytes int64) bool {
 		return false
 	}
 	before, after := view.tombstones.NewCursor(current), view.tombstones.NewCursor(next)
-	var totalBytes, freedBytes, shadowedBytes float64
-	addSample := func(key []byte, timestamp hlc.Timestamp, byteCount float64, becomesShadowed bool) {
+	var totalBytes, freedBytes float64
+	addSample := func(key []byte, timestamp hlc.Timestamp, byteCount float64) {
 		if view.span.ContainsKey(key) {
-			switch totalBytes += byteCount; {
-			case !after.IsHidden(key, timestamp):
-				if becomesShadowed {
-					shadowedBytes += byteCount
-				}
-			case !before.IsHidden(key, timestamp):
+			if totalBytes += byteCount; after.IsHidden(key, timestamp) && !before.IsHidden(key, timestamp) {
 				freedBytes += byteCount
 			}
 		}
 	}
-	deletes, shadowed := deleteRatio{after: current, through: next}, tree.shadowed.Load()
+	deletes := deleteRatio{after: current, through: next}
 	for _, live := range view.tables {
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
-		for index, sample := range live.file.Samples {
-			becomesShadowed := shadowed.isShadowed(live.file, index, next) && !shadowed.isShadowed(live.file, index, current)
-			addSample(sample.Key, sample.Timestamp, float64(live.file.RawBytes)/float64(len(live.file.Samples)), becomesShadowed)
+		for _, sample := range live.file.Samples {
+			addSample(sample.Key, sample.Timestamp, float64(live.file.RawBytes)/float64(len(live.file.Samples)))
 		}
 	}
 	// Another replica may have flushed the rows that are in this one's buffers.
 	for _, buffer := range view.buffers {
 		deletes.addSource(buffer.getCounts())
 		buffer.sampleEntries(bufferSampleCount, func(entry *table.Entry, weight float64) bool {
-			addSample(entry.Key, entry.Timestamp, weight*float64(len(entry.Key)+len(entry.Value)), false)
+			addSample(entry.Key, entry.Timestamp, weight*float64(len(entry.Key)+len(entry.Value)))
 			return true
 		})
 	}
-	freedBytes += max(deletes.getFraction()*totalBytes, shadowedBytes)
+	freedBytes += deletes.getFraction() * totalBytes
 	return freedBytes > max(minFreedFraction*totalBytes, float64(minBytes))
 }
 
 // deleteRatio estimates the fraction of the puts that the point deletes in (after, through] remove.
-// It sees fewer deletes of ordinary rows than the samples can, and also those of rows in a write buffer.
 type deleteRatio struct {
 	after, through        hlc.Timestamp
 	putCount, deleteCount float64
@@ -68,8 +59,8 @@ func (ratio *deleteRatio) getFraction() float64 {
 }
 
 // selectReclamation returns the table with the most garbage for its size, or else all tables that reach the GC threshold
-// if enough of their rows have point deletes, or else the result of selectShadowed. outputBytes estimates the result, and is at most options.MaxReclamationBytes.
-func (current *version) selectReclamation(options PlanOptions, shadowed *shadowedSamples) (inputs []liveTable, outputBytes int64) {
+// if enough of their rows have point deletes. outputBytes estimates the result, and is at most options.MaxReclamationBytes.
+func (current *version) selectReclamation(options PlanOptions) (inputs []liveTable, outputBytes int64) {
 	bestFraction := options.MinReclaimedFraction
 	if bestFraction == 0 {
 		return nil, 0
@@ -88,36 +79,6 @@ func (current *version) selectReclamation(options PlanOptions, shadowed *shadowe
 	mergedBytes := int64(float64(totalLiveBytes) * (1 - deletes.getFraction()))
 	if inputs == nil && deletes.getFraction() >= bestFraction && mergedBytes <= options.MaxReclamationBytes {
 		return oldTables, mergedBytes
-	} else if inputs == nil {
-		return current.selectShadowed(oldTables, options, shadowed)
 	}
 	return inputs, outputBytes
-}
-
-// selectShadowed returns the suffix of oldTables with the most garbage for its size, including shadowed versions. A merge drops
-// those only together with the versions that shadow them, which are in the later tables.
-func (current *version) selectShadowed(oldTables []liveTable, options PlanOptions, shadowed *shadowedSamples) (inputs []liveTable, outputBytes int64) {
-	bestFraction := options.MinReclaimedFraction
-	var totalBytes, liveBytes int64
-	for index, live := range slices.Backward(oldTables) {
-		shadowedBytes := current.estimateShadowedBytes(live, shadowed)
-		totalBytes, liveBytes = totalBytes+live.file.FileBytes, liveBytes+live.file.FileBytes-live.garbageBytes-shadowedBytes
-		fraction := 1 - float64(liveBytes)/float64(totalBytes)
-		if shadowedBytes > 0 && fraction >= bestFraction && liveBytes <= options.MaxReclamationBytes {
-			inputs, outputBytes, bestFraction = oldTables[index:], liveBytes, fraction
-		}
-	}
-	return inputs, outputBytes
-}
-
-// estimateShadowedBytes returns the file bytes that are shadowed at the GC threshold, and not part of live.garbageBytes.
-func (current *version) estimateShadowedBytes(live liveTable, shadowed *shadowedSamples) int64 {
-	cursor := current.published.NewCursor(current.gcThreshold)
-	var shadowedCount int64
-	for index, sample := range live.file.Samples {
-		if shadowed.isShadowed(live.file, index, current.gcThreshold) && current.span.ContainsKey(sample.Key) && !cursor.IsHidden(sample.Key, sample.Timestamp) {
-			shadowedCount++
-		}
-	}
-	return live.file.FileBytes * shadowedCount / int64(len(live.file.Samples))
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/wilvane/tidemark/internal/env"
 	"github.com/wilvane/tidemark/internal/hlc"
 	"github.com/wilvane/tidemark/internal/lsm"
 )
@@ -53,25 +52,8 @@ func (store *Store) reclaimSpace(local *localShard) {
 		return
 	}
 	local.needsCompaction = true
-	store.searchShadowedRows(local)
 	if store.freesSpace(local, local.replica.GetCheckpointState().GCThreshold, local.replica.GetState().GCThreshold, isDiskFull) {
 		local.replica.RequestCheckpoint()
-	}
-}
-
-// searchShadowedRows lets the next estimates see the point deletes and overwrites that have left the history.
-func (store *Store) searchShadowedRows(local *localShard) {
-	machine := local.replica.GetMachine()
-	through := max(store.options.Clock.GetPhysicalTime().Add(-store.getHistory()), local.replica.GetState().GCThreshold)
-	if search := machine.GetTree().PlanShadowSearch(through); search != nil {
-		hasOtherVoter := local.replica.GetState().Descriptor.HasOtherVoter(store.options.NodeID)
-		store.runTask(env.TaskBackground, search, func(err error) {
-			if err != nil && hasOtherVoter {
-				store.ReportStorageError(machine, err)
-			} else if err != nil { // As for the scrubber, an estimate is no reason to stop the only replica.
-				store.options.Logger.Warn("cannot estimate the garbage of a table", "shard", local.id, "error", err)
-			}
-		})
 	}
 }
 

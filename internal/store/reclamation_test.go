@@ -165,27 +165,3 @@ func TestCheckpointThatFindsTheDiskFullAdoptsALaterGCThreshold(t *testing.T) {
 	cluster.deleteTenants(4, rowCount, false)
 	cluster.waitUntil("a checkpoint without the purged rows", time.Minute, func() bool { return !replica.IsCheckpointing() })
 }
-
-func TestIdleShardFreesTheSpaceOfAFewLargeRowsWithinAMinute(t *testing.T) {
-	const largeRowCount, smallRowCount = 100, 20_000
-	cluster := startClusterWithHistory(t, time.Hour)
-	for batch := range smallRowCount / 1000 {
-		request := cluster.makePut("", "")
-		request.Write.Mutations = nil
-		for index := range 1000 {
-			request.Write.Mutations = append(request.Write.Mutations, &pb.Mutation{Key: fmt.Appendf(nil, "%d/%d", batch, index)})
-		}
-		cluster.sendToLeader(request)
-	}
-	cluster.putTenantRows(largeRowCount)
-	for _, node := range cluster.nodes {
-		node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
-	}
-	cluster.world.RunFor(5 * time.Second)
-	initialBytes := cluster.getMaxFileBytes(".table")
-	require.Greater(t, initialBytes, largeRowCount*(8<<10))
-	cluster.deleteTenants(4, largeRowCount, true)
-	cluster.restartWithHistory(2 * time.Second)
-	cluster.world.RunFor(time.Minute)
-	require.Less(t, cluster.getMaxFileBytes(".table"), initialBytes/2)
-}

@@ -25,7 +25,7 @@ type Properties struct {
 	RawBytes uint64
 	// Deletes is empty in format version 1.
 	Deletes DeleteSummary
-	// Samples are entries at equal distances in raw bytes, in order, starting with the first. A large entry is repeated.
+	// Samples are entries at equal distances in raw bytes, in order, starting with the first.
 	Samples []Sample
 }
 
@@ -92,7 +92,7 @@ func (collector *propertyCollector) addEntry(entry *Entry) (isNewKey bool) {
 	collector.MaxTimestamp = max(collector.MaxTimestamp, entry.Timestamp)
 	collector.EntryCount++
 	collector.RawBytes += uint64(len(entry.Key) + len(entry.Value))
-	for collector.RawBytes >= collector.nextSampleOffset {
+	if collector.RawBytes >= collector.nextSampleOffset {
 		collector.addSample(entry)
 	}
 	return order < 0
@@ -105,9 +105,9 @@ func (collector *propertyCollector) addSample(entry *Entry) {
 			collector.Samples[index] = collector.Samples[2*index]
 		}
 		collector.Samples = collector.Samples[:maxSampleCount/2]
-		collector.sampleStride = collector.nextSampleOffset / (maxSampleCount / 2)
+		collector.sampleStride = collector.RawBytes / (maxSampleCount / 2)
 	}
 	collector.Samples = append(collector.Samples, Sample{bytes.Clone(entry.Key), entry.Timestamp})
 	// Long keys are sampled less often, so that samples stay a small part of the table.
-	collector.nextSampleOffset += max(collector.sampleStride, 16*uint64(len(entry.Key)))
+	collector.nextSampleOffset = collector.RawBytes + max(collector.sampleStride, 16*uint64(len(entry.Key)))
 }
