@@ -133,3 +133,22 @@ func TestSizeAndUsageCountLargeCompressibleRowsInATable(t *testing.T) {
 		shard.compactTables()
 	}
 }
+
+func TestSizeAndUsageCountRowsWithManyVersions(t *testing.T) {
+	const tenantCount, rowCount = 10, 4
+	for valueBytes, versionCount := range map[int]int{256 << 10: 30, 3000: 2000} {
+		shard, value, timestamp := newFixture(t), make([]byte, valueBytes), hlc.Timestamp(0)
+		for index := range tenantCount * rowCount * versionCount {
+			timestamp++
+			shard.Put(fmt.Appendf(nil, "%d/%d", index%tenantCount, index/tenantCount%rowCount), value, timestamp, tombstone.RequestID{})
+		}
+		shard.publishCheckpoint(0)
+		for tenant := range tenantCount {
+			start, end := fmt.Sprint(tenant, "/"), fmt.Sprint(tenant, "0")
+			expected := shard.countCoveredBytes(timestamp, makeSpan(start, end))
+			require.EqualValues(t, rowCount*(3+valueBytes), expected)
+			require.Equal(t, expected, shard.estimateCoveredBytes(timestamp, 1<<40, makeSpan(start, end)), "tenant %d", tenant)
+			shard.checkUsage("overwritten", start, end)
+		}
+	}
+}

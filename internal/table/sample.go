@@ -21,7 +21,8 @@ const boundaryBlockCount = 2
 
 // SampleEntries reads about blockCount small and blockCount large data blocks, evenly spread over spans, which are sorted and
 // disjoint. It calls visit with each of their entries, in the spans or not, until visit returns false. weight is
-// the number of entries that one represents, and is 1 if every block is read. It bypasses the block cache.
+// the number of entries that one represents, and is 1 if every block is read. It bypasses the block cache, and may omit
+// versions that are not the table's newest of their key.
 func (table *Table) SampleEntries(spans []keyspan.Span, blockCount int, visit func(entry *Entry, weight float64) bool) error {
 	sampler := blockSampler{table: table, spans: spans, visit: visit}
 	// An equal share for each index block would skip data blocks of a full one, although all would fit.
@@ -141,12 +142,15 @@ func (sampler *blockSampler) countBlocks(parent *block, lowerBound []byte, heigh
 	return count
 }
 
+// listChildren returns the children that overlap the spans. It omits a child with the same separator as the previous one,
+// because that child holds only older versions of the previous one's last key.
 func (sampler *blockSampler) listChildren(parent *block, lowerBound []byte) (children []sampledChild) {
 	spans := sampler.spans
 	for index := range parent.getCount() {
 		spans = spans[sort.Search(len(spans), func(index int) bool { return spans[index].EndsAfter(lowerBound) }):]
 		lastKey := parent.getKey(index)
-		if len(spans) > 0 && string(spans[0].Start) <= string(lastKey) {
+		isShadowed := index > 0 && string(lastKey) == string(lowerBound)
+		if len(spans) > 0 && string(spans[0].Start) <= string(lastKey) && !isShadowed {
 			children = append(children, sampledChild{handle: parent.getChildHandle(index), lowerBound: lowerBound, index: index})
 		}
 		lowerBound = lastKey
