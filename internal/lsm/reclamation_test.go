@@ -2,9 +2,12 @@ package lsm
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wilvane/tidemark/internal/tombstone"
 )
 
 func TestFullDiskRewritesOnlyTheTablesWhoseOutputFits(t *testing.T) {
@@ -32,4 +35,34 @@ func TestFullDiskRewritesOnlyTheTablesWhoseOutputFits(t *testing.T) {
 		require.Nil(t, shard.PlanCompaction(options))
 	}
 	require.Zero(t, shard.GetStats().GarbageBytes)
+}
+
+// isPurgeReclaimed writes rows of zeros and 2 MB of random rows, which are nearly all of the file. It reports whether a
+// purge of the random rows frees half of the file.
+func isPurgeReclaimed(t *testing.T, compressibleRowCount, compressibleBytes int) bool {
+	shard, random, value := newFixture(t), rand.NewChaCha8([32]byte{}), make([]byte, 1000)
+	for row := range compressibleRowCount {
+		shard.Put(fmt.Appendf(nil, "a/%04d", row), make([]byte, compressibleBytes), 1, tombstone.RequestID{})
+	}
+	for row := range 2000 {
+		_, _ = random.Read(value)
+		shard.Put(fmt.Appendf(nil, "b/%04d", row), value, 1, tombstone.RequestID{})
+	}
+	return shard.isDeletionReclaimed(func() { shard.deleteRange("b/", "b0", 2) })
+}
+
+// isDeletionReclaimed flushes the rows, calls deleteRows, and reports whether the next compaction frees half of the table bytes.
+func (shard *fixture) isDeletionReclaimed(deleteRows func()) bool {
+	shard.publishCheckpoint(0)
+	initialBytes := shard.GetStats().TableBytes
+	deleteRows()
+	shard.publishCheckpoint(10)
+	if compaction := shard.PlanCompaction(PlanOptions{MinReclaimedFraction: 0.1, MaxReclamationBytes: 1 << 30}); compaction != nil {
+		require.NoError(shard.t, compaction.Run())
+	}
+	return shard.GetStats().TableBytes < initialBytes/2
+}
+
+func TestPurgeAmongAFewLargeCompressibleRowsFreesItsSpace(t *testing.T) {
+	require.True(t, isPurgeReclaimed(t, 16, 4<<20))
 }

@@ -31,13 +31,16 @@ func (cluster *testCluster) restartWithHistory(history time.Duration) {
 
 func (cluster *testCluster) getMaxFileBytes(suffix string) (maxBytes int) {
 	for _, node := range cluster.nodes {
-		byteCount := 0
-		for _, name := range node.listFiles(suffix) {
-			byteCount += len(node.fileSystem.ReadFile(name))
-		}
-		maxBytes = max(maxBytes, byteCount)
+		maxBytes = max(maxBytes, node.getFileBytes(suffix))
 	}
 	return maxBytes
+}
+
+func (node *testNode) getFileBytes(suffix string) (byteCount int) {
+	for _, name := range node.listFiles(suffix) {
+		byteCount += len(node.fileSystem.ReadFile(name))
+	}
+	return byteCount
 }
 
 func formatTenantKey(index int) string { return fmt.Sprintf("tenant%d/%04d", index%4, index) }
@@ -164,4 +167,36 @@ func TestCheckpointThatFindsTheDiskFullAdoptsALaterGCThreshold(t *testing.T) {
 
 	cluster.deleteTenants(4, rowCount, false)
 	cluster.waitUntil("a checkpoint without the purged rows", time.Minute, func() bool { return !replica.IsCheckpointing() })
+}
+
+// The overwritten rows are nearly all of the raw bytes, and almost none of the file bytes.
+func TestOverwritesOfCompressibleRowsCauseNoRewritesThatCannotFit(t *testing.T) {
+	const largeRowCount = 40
+	cluster := startClusterWithHistory(t, time.Hour)
+	randomValue, zeroValue := makeIncompressibleValue(8<<10), string(make([]byte, 1<<20))
+	for index := range largeRowCount {
+		for row := range 4 {
+			cluster.put(fmt.Sprintf("%02d/kept/%d", index, row), randomValue)
+		}
+		cluster.put(fmt.Sprintf("%02d/large", index), zeroValue)
+	}
+	for index := range largeRowCount {
+		cluster.put(fmt.Sprintf("%02d/large", index), "")
+	}
+	node, tableCount := cluster.nodes[0], 0
+	node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
+	cluster.world.RunFor(10 * time.Second)
+	cluster.restartWithHistory(time.Minute)
+	node.fileSystem.SetInjector(func(operation memfs.Operation, path string) error {
+		if operation == memfs.OperationCreate && strings.HasSuffix(path, ".table") {
+			tableCount++
+		}
+		return nil
+	})
+	for range 240 { // Another program takes the space that the log releases.
+		node.fileSystem.SetCapacity(int64(node.getFileBytes("")) + 320<<10)
+		cluster.world.RunFor(500 * time.Millisecond)
+	}
+	require.True(t, node.store.maintenance.isDiskFull)
+	require.Less(t, tableCount, 10, "only checkpoints may create tables")
 }
