@@ -67,6 +67,8 @@ type Compaction struct {
 	cleanTables []liveTable
 	// readThreshold is zero unless the plan applies PlanOptions.ReadThreshold.
 	readThreshold hlc.Timestamp
+	// isReclamation is set if selectReclamation has returned the inputs.
+	isReclamation bool
 }
 
 // PlanCompaction returns nil if no compaction is needed or one is running. It does no I/O.
@@ -92,6 +94,7 @@ func (tree *Tree) PlanCompaction(options PlanOptions) *Compaction {
 	}
 	compaction := &Compaction{Priority: priority, ReclamationBytes: reclamationBytes, tree: tree, splitCount: splitCount, inputs: inputs}
 	compaction.isErasure, compaction.readThreshold = priority != fullDiskPriority && view.needsErasure(options), readThreshold
+	compaction.isReclamation = priority == fullDiskPriority || priority == 0
 	for _, live := range inputs {
 		compaction.InputBytes += live.spanBytes
 	}
@@ -240,6 +243,9 @@ func (compaction *Compaction) mergeTables() error {
 	filter.otherMinTimestamp = min(filter.otherMinTimestamp, base.gcThreshold+1) // A point delete may have to shadow a later write.
 	outputs, err := builder.buildTable(filter, compaction.isCancelled)
 	if err != nil {
+		if compaction.isReclamation && !compaction.isErasure && builder.writer != nil {
+			base.failedOutputBytes.Store(makeReclamationKey(compaction.inputs), builder.writer.GetWrittenBytes())
+		}
 		return err
 	}
 	for _, live := range outputs {

@@ -70,15 +70,35 @@ func (current *version) selectReclamation(options PlanOptions) (inputs []liveTab
 	var totalLiveBytes int64
 	for index, live := range oldTables {
 		liveBytes, fraction := live.file.FileBytes-live.garbageBytes, float64(live.garbageBytes)/float64(live.file.FileBytes)
-		if fraction >= bestFraction && liveBytes <= options.MaxReclamationBytes {
-			inputs, outputBytes, bestFraction = oldTables[index:index+1], liveBytes, fraction
+		single := oldTables[index : index+1]
+		if fraction >= bestFraction && current.mayOutputFit(single, liveBytes, options) {
+			inputs, outputBytes, bestFraction = single, liveBytes, fraction
 		}
 		deletes.addSource(live.file.EntryCount, live.file.Deletes)
 		totalLiveBytes += liveBytes
 	}
 	mergedBytes := int64(float64(totalLiveBytes) * (1 - deletes.getFraction()))
-	if inputs == nil && deletes.getFraction() >= bestFraction && mergedBytes <= options.MaxReclamationBytes {
+	if inputs == nil && deletes.getFraction() >= bestFraction && current.mayOutputFit(oldTables, mergedBytes, options) {
 		return oldTables, mergedBytes
 	}
 	return inputs, outputBytes
+}
+
+// reclamationKey identifies the inputs that selectReclamation has returned for one version.
+type reclamationKey struct {
+	firstFile  *tableFile
+	tableCount int
+}
+
+func makeReclamationKey(inputs []liveTable) reclamationKey {
+	return reclamationKey{inputs[0].file, len(inputs)}
+}
+
+// mayOutputFit reports whether both estimatedBytes and the output of the last failed merge of inputs are within
+// options.MaxReclamationBytes. The estimate is far too low if the remaining rows are larger or less compressible than the deleted ones.
+func (current *version) mayOutputFit(inputs []liveTable, estimatedBytes int64, options PlanOptions) bool {
+	if failedBytes, hasFailed := current.failedOutputBytes.Load(makeReclamationKey(inputs)); hasFailed {
+		estimatedBytes = max(estimatedBytes, failedBytes.(int64))
+	}
+	return estimatedBytes <= options.MaxReclamationBytes
 }

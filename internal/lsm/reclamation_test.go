@@ -3,6 +3,7 @@ package lsm
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +66,45 @@ func (shard *fixture) isDeletionReclaimed(deleteRows func()) bool {
 
 func TestPurgeAmongAFewLargeCompressibleRowsFreesItsSpace(t *testing.T) {
 	require.True(t, isPurgeReclaimed(t, 16, 4<<20))
+}
+
+func TestRewriteThatDidNotFitIsRepeatedOnlyWithMoreSpace(t *testing.T) {
+	const smallRowCount, freeBytes = 2000, 1200 << 10
+	deletions := map[string]func(shard *fixture){
+		"range delete": func(shard *fixture) { shard.deleteRange("a/", "a0", 2) },
+		"point deletes": func(shard *fixture) {
+			for row := range smallRowCount {
+				shard.Delete(fmt.Appendf(nil, "a/%04d", row), 2, tombstone.RequestID{})
+			}
+		},
+	}
+	for name, deleteRows := range deletions {
+		t.Run(name, func(t *testing.T) {
+			shard, random, value := newFixture(t), rand.NewChaCha8([32]byte{}), make([]byte, 32<<10)
+			for row := range smallRowCount { // These are most of the rows and raw bytes, and little of the file.
+				shard.Put(fmt.Appendf(nil, "a/%04d", row), make([]byte, 16<<10), 1, tombstone.RequestID{})
+			}
+			for row := range 100 {
+				_, _ = random.Read(value)
+				shard.Put(fmt.Appendf(nil, "b/%04d", row), value, 1, tombstone.RequestID{})
+			}
+			shard.publishCheckpoint(0)
+			deleteRows(shard)
+			shard.publishCheckpoint(10)
+			options := PlanOptions{IsDiskFull: true, MinReclaimedFraction: 0.1, MaxReclamationBytes: freeBytes}
+			// Another writer has taken the space at first, which says nothing about the output.
+			for _, spaceBytes := range []int64{0, freeBytes} {
+				shard.fs.SetCapacity(shard.GetStats().TableBytes + spaceBytes)
+				plan := shard.PlanCompaction(options)
+				require.NotNil(t, plan)
+				require.ErrorIs(t, plan.Run(), syscall.ENOSPC)
+			}
+			require.Nil(t, shard.PlanCompaction(options))
+
+			options.MaxReclamationBytes = 4 * freeBytes
+			shard.fs.SetCapacity(shard.GetStats().TableBytes + options.MaxReclamationBytes)
+			require.NoError(t, shard.PlanCompaction(options).Run())
+			require.Nil(t, shard.PlanCompaction(options))
+		})
+	}
 }

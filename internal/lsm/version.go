@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wilvane/tidemark/internal/hlc"
@@ -17,6 +18,8 @@ import (
 type version struct {
 	engine         *Engine
 	referenceCount atomic.Int64
+	// failedOutputBytes maps a reclamationKey to the int64 length that its output had reached when it failed.
+	failedOutputBytes sync.Map
 
 	record      *manifestpb.Checkpoint
 	span        keyspan.Span

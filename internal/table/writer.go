@@ -150,6 +150,9 @@ func (writer *Writer) storeEncodedBlock(encoded []byte) blockHandle {
 	return blockHandle{offset, int64(len(writer.pending) - start)}
 }
 
+// GetWrittenBytes returns a lower bound of the table's length. It includes a write that has failed.
+func (writer *Writer) GetWrittenBytes() int64 { return writer.writtenBytes }
+
 // writePending writes a multiple of writeBufferBytes if it can, which fills large folios of the page cache.
 func (writer *Writer) writePending() {
 	count := len(writer.pending)
