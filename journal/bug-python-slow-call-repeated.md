@@ -15,4 +15,4 @@ still gets 4 s, so that two paused nodes cost 8 s as before. The attempts get 4,
 
 **Test:** `test_call_outlasts_slow_and_silent_endpoints`. In the reproduction, the `get` returns after 17.5 s.
 
-**Cost:** A third silent endpoint in a row delays a call by up to 16 s instead of 4 s, and four use up the default `timeout`.
+**Cost:** A third silent endpoint in a row delayed a call by up to 16 s instead of 4 s, and four used up the default `timeout`. [A probe](bug-python-silent-endpoints.md) has since removed that.

@@ -252,12 +252,33 @@ def test_credentials_of_grpc_accept_only_node_certificates(certs: Path) -> None:
             Client([address], credentials=unusable, timeout=4)
 
 
+def test_intermediate_authority_is_a_trust_anchor(certs: Path) -> None:
+    root_certificate, root_key = (certs / "ca.crt").rename(certs / "root.crt"), (certs / "ca.key").rename(certs / "root.key")
+    subject = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=intermediate"]
+    files: list[str | Path] = ["-keyout", certs / "ca.key", "-out", certs / "ca.crt", "-CA", root_certificate, "-CAkey", root_key]
+    run_command("openssl", "req", "-new", "-x509", *subject, *files, "-addext", "basicConstraints=critical,CA:TRUE")
+    with serve_calls(lambda *_: b"", issue_server_credentials(certs, "node")) as address:
+        for credentials in (tidemark.load_credentials(certs, "admin"), grpc.ssl_channel_credentials((certs / "ca.crt").read_bytes())):
+            with Client([address], credentials=credentials, timeout=10) as client:
+                assert client.cluster_id == 7
+
+
 @pytest.mark.parametrize(
     ("durations", "timeout"),
-    [([5.0], 10), ([10.0], 30), ([5.0] * 9, 30), ([15.0] * 5, 30), ([math.inf, math.inf, 1.0], 10), ([math.inf] * 3 + [1.0] * 4, 30)],
+    [
+        ([5.0], 10),
+        ([10.0], 30),
+        ([5.0] * 9, 30),
+        ([15.0] * 5, 30),
+        ([math.inf, math.inf, 1.0], 10),
+        ([math.inf] * 3 + [1.0] * 4, 30),
+        ([math.inf] * 3 + [1.0] * 4, 14),
+        ([math.inf] * 7 + [1.0] * 8, 30),
+        ([math.inf] * 4 + [10.0] * 5, 30),
+    ],
 )
 def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch, durations: list[float], timeout: float) -> None:
-    """durations has the seconds that each endpoint needs for a response, on a simulated clock."""
+    """durations has the seconds that each endpoint needs for a response, on a simulated clock. GetRoutes needs a tenth."""
     now = 0.0
 
     class DeadlineError(grpc.RpcError):  # type: ignore[misc]
@@ -270,8 +291,9 @@ def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch
         def trailing_metadata(self) -> None:
             return None
 
-    def invoke_method(duration: float, _request: bytes, timeout: float, metadata: object) -> bytes:
+    def invoke_method(duration: float, method: str, _request: bytes, timeout: float, metadata: object) -> bytes:
         nonlocal now
+        duration /= 10 if method.endswith("/GetRoutes") else 1
         now += min(duration, timeout)
         if duration > timeout:
             raise DeadlineError
@@ -280,7 +302,7 @@ def test_call_outlasts_slow_and_silent_endpoints(monkeypatch: pytest.MonkeyPatch
     with serve_calls(lambda *_: b"") as address, Client([address] * len(durations), timeout=timeout) as client:
         client._connection._preferred_index = 0
         for endpoint, duration in zip(client._connection._endpoints, durations, strict=True):
-            monkeypatch.setattr(endpoint, "get_method", lambda _, duration=duration: partial(invoke_method, duration))
+            monkeypatch.setattr(endpoint, "get_method", lambda method, duration=duration: partial(invoke_method, duration, method))
         monkeypatch.setattr(time, "monotonic", lambda: now)
         assert client.get(b"key") is None
         monkeypatch.undo()

@@ -30,6 +30,8 @@ _MAX_MESSAGE_BYTES = 17 << 20
 _CLUSTER_CHECK_SECONDS = 1.0
 # The bounds of the delay before an endpoint is asked for a cutoff again.
 _MIN_REPEAT_SECONDS, _MAX_REPEAT_SECONDS = 0.005, 0.5
+# A request for the routes of one key, which a node answers from its memory.
+_PROBE_REQUEST = kv_pb2.GetRoutesRequest(span=kv_pb2.Span(start=b"\x00", end=b"\x00\x00"))
 _STATUS_CODES = {
     grpc.StatusCode.INVALID_ARGUMENT: kv_pb2.ERROR_CODE_INVALID_ARGUMENT,
     grpc.StatusCode.PERMISSION_DENIED: kv_pb2.ERROR_CODE_PERMISSION_DENIED,
@@ -95,7 +97,6 @@ class Connection:
 
     def find_cluster(self, retry: Retry) -> None:
         """Set cluster_id. Raise InvalidArgumentError if it was zero and the endpoints belong to two clusters."""
-        request = kv_pb2.GetRoutesRequest(span=kv_pb2.Span(start=b"\x00", end=b"\x00\x00"))
         addresses_by_cluster: dict[int, str] = {}
         timeout = _CLUSTER_CHECK_SECONDS
         while True:
@@ -103,7 +104,8 @@ class Connection:
             for endpoint in self._endpoints:
                 endpoint.wait_for_certificate_check(check_deadline - time.monotonic())
             failure = AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, f"no response from {', '.join(self._addresses)}")
-            for index, result in self._call_concurrently("KeyValue/GetRoutes", request, min(timeout, retry.get_remaining_seconds()), 0):
+            results = self._call_concurrently("KeyValue/GetRoutes", _PROBE_REQUEST, min(timeout, retry.get_remaining_seconds()), 0)
+            for index, result in results:
                 if isinstance(result, bytes):
                     addresses_by_cluster[kv_pb2.GetRoutesResponse.FromString(result).cluster_id] = self._addresses[index]
                     self._preferred_index = index
@@ -146,8 +148,17 @@ class Connection:
             raise InvalidArgumentError(f"the request has {len(encoded)} bytes, above the limit of {_MAX_MESSAGE_BYTES}")
         timeout = first_timeout = _ATTEMPT_SECONDS + len(encoded) / _MIN_BYTES_PER_SECOND
         index, timeout_count = self._preferred_index, 0
+        probe_timeout, failed_probe_count = _ATTEMPT_SECONDS, 0
         while True:
             self.check_open()
+            needs_probe = timeout > first_timeout and len(self._endpoints) > 1  # Only an endpoint that responds gets a long attempt.
+            if needs_probe and (failure := self._probe_endpoint(self._endpoints[index], min(probe_timeout, retry.get_remaining_seconds()))):
+                failed_probe_count += 1
+                if failed_probe_count % len(self._endpoints) == 0:
+                    probe_timeout *= 2
+                index = self._preferred_index = (index + 1) % len(self._endpoints)
+                retry.wait_after_failure(failure)
+                continue
             endpoint, start_time = self._endpoints[index], time.monotonic()
             try:
                 invoke = endpoint.get_method(method)
@@ -188,6 +199,17 @@ class Connection:
             needs_new_id = failure.code == kv_pb2.ERROR_CODE_ABORTED and isinstance(request, kv_pb2.WriteRequest)
             if needs_new_id or failure.code == kv_pb2.ERROR_CODE_STALE_FENCE:
                 raise failure
+
+    def _probe_endpoint(self, endpoint: Endpoint, timeout: float) -> AttemptError | None:
+        """Return a failure if endpoint is unavailable, or silent for timeout. Any other error is left for the next attempt to report."""
+        try:
+            endpoint.get_method("KeyValue/GetRoutes")(_PROBE_REQUEST.SerializeToString(), timeout=timeout, metadata=self._get_metadata())
+        except ValueError as error:
+            return self._describe_unsent_attempt(endpoint, error)
+        except grpc.RpcError as error:
+            if error.code() in (grpc.StatusCode.DEADLINE_EXCEEDED, grpc.StatusCode.UNAVAILABLE):
+                return AttemptError(kv_pb2.ERROR_CODE_UNAVAILABLE, str(_decode_failure(endpoint, error)))
+        return None
 
     def _observe_timestamp(self, timestamp: int) -> None:
         with self._timestamp_lock:

@@ -42,6 +42,7 @@ class _UserCredentials(grpc.ChannelCredentials):  # type: ignore[misc]
         self.key, self.certificate = key, certificate
         super().__init__(grpc.ssl_channel_credentials(authority, key, certificate)._credentials)
         self.context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self.context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN  # As in gRPC, an intermediate authority can be a trust anchor.
         if authority is not None:
             self.context.load_verify_locations(cadata=authority.decode("ascii", "ignore"))
         elif default_path := os.environ.get("GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"):
