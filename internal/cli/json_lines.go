@@ -28,7 +28,10 @@ func (app *app) openInput(path string) (io.Reader, error) {
 		return nil, newInputError("%w", err)
 	}
 	app.cleanups = append(app.cleanups, func() { _ = file.Close() })
-	return file, nil
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return file, nil
+	}
+	return &cancelableReader{interruption: app.interruption, source: file}, nil
 }
 
 // readLines calls visit for each line of a text file that is not blank, without its line ending.

@@ -6,12 +6,9 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"os/signal"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -42,6 +39,7 @@ type app struct {
 	stdout, stderr  io.Writer
 	progressMutex   sync.Mutex
 	hooks           server.Hooks
+	interruption    *interruption
 
 	endpoints     []string
 	outputFormat  string
@@ -86,11 +84,11 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 
 // RunWithHooks is Run for a binary that injects faults into the node that "start" runs.
 func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	interruption, stop := watchInterruption()
 	defer stop()
-	context.AfterFunc(ctx, stop)
 
-	app := &app{stdin: &cancelableReader{ctx: ctx, source: stdin}, rawStdin: stdin, stdout: stdout, stderr: stderr, hooks: hooks}
+	app := &app{stdin: &cancelableReader{interruption: interruption, source: stdin}, rawStdin: stdin,
+		interruption: interruption, stdout: stdout, stderr: stderr, hooks: hooks}
 	defer func() {
 		for index := len(app.cleanups) - 1; index >= 0; index-- {
 			app.cleanups[index]()
@@ -104,7 +102,7 @@ func RunWithHooks(hooks server.Hooks, arguments []string, stdin io.Reader, stdou
 		hasStarted = err == nil
 		return err
 	})
-	command, err := root.ExecuteContextC(ctx)
+	command, err := root.ExecuteContextC(interruption.ctx)
 	if err == nil {
 		return exitSuccess
 	}
