@@ -1,0 +1,12 @@
+# Two old disks serve if one is a copy of the first learner
+
+State: open
+
+- **Found by** a model tester of the fixes for small clusters, on real processes.
+- **Symptom.** A founder had two addresses in `--join`, node 2 had five, and the cluster grew to five nodes. Both disks were restored and rebooted while the other nodes were paused:
+  the founder's from the time of two voters, and node 2's from when it was a learner with its snapshot. They served purged rows and acknowledged a write that was then lost
+  (3 of 3 runs, with up to four restores each and node 2's syncs delayed until the copy; 0 of 2 with the other nodes running). `b80e273` does the same.
+- **Cause.** `mayHaveMissedGrowth` is false for a replica that is a learner in its own descriptor. It votes without reporting a possible loss, and the founder counts it as the second voter.
+- **Proposed fix,** not yet checked in the simulation or the exhaustive check. An unwitnessed learner of a sole voter ignores vote requests unless its list has two addresses.
+  The tester's script then passed (2 of 2 runs). Its liveness is unchecked.
+- **Test.** It has none.

@@ -1,0 +1,10 @@
+# `local start` times out after an upgrade and a reboot if the shards had not grown
+
+State: open
+
+- **Found by** a model tester of the fixes for small clusters, on real processes.
+- **Symptom.** `128b67c` or `b80e273` ran `local start --nodes 1`, then `--nodes` 2, 3 or 5, and `local stop` at once. After a reboot and the upgrade, `local start` timed out and killed its nodes
+  (8 of 8 runs). The error names neither the reason nor `recover`. No data was lost. With 5 s before the stop, or with `b80e273` as the later release, it started (1 run each).
+- **Cause,** from the code and `cluster.json`. `readState` in `internal/local` sizes `--join` by the nodes that have joined. The shards still have fewer voters, so the rebooted founder waits.
+- **Proposed fix.** None.
+- **Test.** It has none.
