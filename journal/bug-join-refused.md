@@ -7,4 +7,4 @@ State: open
   (2 of 2 runs), and joined if node 1 did. `/readyz` names the workaround. `b80e273` admits the node (1 run).
 - **Cause.** `Join` asks the local replica of the directory, and `CheckGrowth` sees the other voter's flag only as the leader.
 - **Proposed fix.** None.
-- **Test.** It has none.
+- **Test.** `TestKnownBugFollowerWithAShortListRefusesAThirdNode` in `internal/simulation` is expected to fail. It calls `Store.CheckGrowth`, as `Join` does, and not the RPC.

@@ -9,4 +9,4 @@ State: open
 - **Cause.** `mayHaveMissedGrowth` is false for a replica that is a learner in its own descriptor. It votes without reporting a possible loss, and the founder counts it as the second voter.
 - **Proposed fix,** not yet checked in the simulation or the exhaustive check. An unwitnessed learner of a sole voter ignores vote requests unless its list has two addresses.
   The tester's script then passed (2 of 2 runs). Its liveness is unchecked.
-- **Test.** It has none.
+- **Test.** `TestKnownBugOldDisksOfAFounderAndItsLearnerElectALeader` in `internal/simulation` is expected to fail. It drops the catch-up and nomination messages that compete with the election.

@@ -7,4 +7,5 @@ State: open
   (8 of 8 runs). The error names neither the reason nor `recover`. No data was lost. With 5 s before the stop, or with `b80e273` as the later release, it started (1 run each).
 - **Cause,** from the code and `cluster.json`. `readState` in `internal/local` sizes `--join` by the nodes that have joined. The shards still have fewer voters, so the rebooted founder waits.
 - **Proposed fix.** None.
-- **Test.** It has none.
+- **Test.** `TestKnownBugLocalClusterThatStoppedBeforeItsShardsGrewTimesOutAfterAReboot` in `internal/server` is expected to fail. It runs no earlier release: it writes the second node's ID
+  into `cluster.json`, and that node's data directory is empty.
