@@ -14,7 +14,7 @@ State: fixed
 - **Rejected.** The flag in memory only. A kill after the vote then needed `recover` in 10 of 10 seeds.
 - **Why no test failed.** The simulation's `superviseGrowth` ran `recover` for every such wait. It now does so only for a voter whose machine has rebooted or
   whose disk was damaged. With kills as the only fault, 5 of the first 100 seeds of the profile `founders` then failed, and none of 600 after the fix.
-  It also restarts a founder only while no log sync is pending: its kill otherwise lost the first verified flags after the founding.
+  Its restart of a founder then showed [another bug](bug-stop-after-ready.md).
 - **Tests.** `TestTwoVotersWithLongListsNeedNoOperatorAfterProcessRestarts` failed in 10 of 10 seeds. The bounds `pair-with-long-lists` and `pair-with-one-long-list` of the
   exhaustive check require that a reboot, and nothing else, makes a replica a possible old copy. `TestLocalClusterGrowsByOneNodeAfterEachReboot` failed in 3 of 3 runs without the wait of `local start`.
 - **Cost.** Flag 32 of a log record, in format version 5. A process that is killed between a replica's verification and the next log write still counts as rebooted.

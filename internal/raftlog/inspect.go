@@ -22,6 +22,3 @@ type Progress struct{ AppendedCount, SyncedSequence uint64 }
 
 // GetProgress returns the number of appended entries, and that of the last durable batch.
 func (log *Log) GetProgress() Progress { return Progress{log.stats.AppendedCount, log.syncedSequence} }
-
-// HasPendingSync reports whether a requested sync has not completed.
-func (log *Log) HasPendingSync() bool { return log.syncedSequence < log.requestedSequence }

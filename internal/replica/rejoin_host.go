@@ -29,6 +29,8 @@ type rejoinDriver struct {
 	unlistedLeader identity.ReplicaID
 	// answer belongs to the vote request that the machine has handled last.
 	answer rejoin.Vote
+	// pendingVerificationCount is the number of becomeCurrent calls whose record is not yet synced.
+	pendingVerificationCount int
 }
 
 func (host *Host) drawIncarnation() rejoin.Incarnation {
@@ -64,6 +66,11 @@ func (replica *Replica) GetRejoin() rejoin.Machine {
 
 // IsIntact reports whether the replica is known to have lost nothing on this machine. It is valid before Start.
 func (replica *Replica) IsIntact() bool { return replica.rejoin.getStoredRejoinRecord().IsIntact }
+
+// isDurablyVerified reports whether the replica is Current, and a process restart would find it intact.
+func (driver *rejoinDriver) isDurablyVerified() bool {
+	return driver.IsCurrent() && driver.pendingVerificationCount <= 0
+}
 
 func (driver *rejoinDriver) getStoredRejoinRecord() rejoin.Record {
 	stored := driver.replica.group.GetHardState()
@@ -224,6 +231,8 @@ func (driver *rejoinDriver) becomeCurrent(isByWitness bool) {
 		replica.host.stats.Rejoins++
 	}
 	driver.storeHardState()
+	driver.pendingVerificationCount++
+	replica.host.Log.Sync(func() { driver.pendingVerificationCount-- })
 	switch {
 	case replica.leadership != nil:
 	case replica.leaderID != 0 && replica.isLive(replica.leaderID):

@@ -19,6 +19,8 @@ type Status struct {
 	Term                           uint64
 	IsLeader, IsVerified, IsIntact bool
 	Incarnation                    rejoin.Incarnation
+	// IsDurablyVerified is set once a restart of the process would keep IsVerified. Operators see only this.
+	IsDurablyVerified bool
 	// HasLostData is set from a known loss of acknowledged data, or a possible one that no voter could reveal, until the replica is verified.
 	HasLostData bool
 	// WaitReason says why the replica does not serve. It is empty if it does.
@@ -44,7 +46,8 @@ func (replica *Replica) GetStatus() Status {
 	status := Status{
 		Descriptor: replica.state.Descriptor, Leader: replica.leaderID.GetNode(), Term: replica.raft.GetTerm(),
 		IsLeader: replica.leadership != nil, IsVerified: replica.rejoin.IsCurrent(), IsIntact: replica.rejoin.IsIntact(),
-		WaitReason: replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
+		IsDurablyVerified: replica.rejoin.isDurablyVerified(),
+		WaitReason:        replica.getWaitReason(), LastIndex: replica.raft.GetLastIndex(), CommitIndex: replica.raft.GetCommitIndex(),
 		HasLostData: replica.rejoin.hasLostData(), Incarnation: replica.rejoin.GetIncarnation(),
 		AppliedIndex: replica.state.AppliedIndex, CheckpointIndex: replica.checkpoint.published.AppliedIndex,
 	}
@@ -95,7 +98,7 @@ func (status *Status) HasHealthyQuorum(hasDiskFault bool) bool {
 func (status *Status) MakeReport() *pb.ReplicaStatus {
 	return &pb.ReplicaStatus{
 		Route:    &pb.Route{Shard: status.Descriptor, LeaderNodeId: uint32(status.Leader), Term: status.Term},
-		IsLeader: status.IsLeader, IsVerified: status.IsVerified, WaitReason: status.WaitReason, AppliedIndex: status.AppliedIndex,
+		IsLeader: status.IsLeader, IsVerified: status.IsDurablyVerified, WaitReason: status.WaitReason, AppliedIndex: status.AppliedIndex,
 		LagNanoseconds: uint64(status.Lag), HasLostData: status.HasLostData, Incarnation: uint64(status.Incarnation),
 	}
 }

@@ -15,11 +15,9 @@ const growthPollInterval = 20 * time.Millisecond
 // a longer --join once its replicas are verified, and runs `tidemark recover` for such a shard if a voter waits after a reboot or
 // damage of its own machine. Any other wait lasts, and fails the run.
 func (cluster *cluster) superviseGrowth() {
-	isUnverified := func(info store.ReplicaInfo) bool { return !info.IsVerified }
+	isUnverified := func(info store.ReplicaInfo) bool { return !info.IsDurablyVerified }
 	for _, founder := range cluster.listRunning() {
-		// A kill within the first sync after the founding would lose the verified flags.
-		if founder.joinAddressCount < founderCount && !founder.node.Store.HasPendingLogSync() &&
-			!slices.ContainsFunc(founder.node.Store.ListReplicas(), isUnverified) {
+		if founder.joinAddressCount < founderCount && !slices.ContainsFunc(founder.node.Store.ListReplicas(), isUnverified) {
 			cluster.printEvent("ACTION restart node %d with a longer --join", founder.id)
 			founder.joinAddressCount = founderCount
 			founder.kill(time.Millisecond)

@@ -21,6 +21,3 @@ func (store *Store) HasShardFiles(id identity.ShardID) bool { return store.shard
 
 // GetLogProgress returns the progress of the node's log.
 func (store *Store) GetLogProgress() raftlog.Progress { return store.log.GetProgress() }
-
-// HasPendingLogSync reports whether the node waits for a sync of its log.
-func (store *Store) HasPendingLogSync() bool { return store.log.HasPendingSync() }
