@@ -135,16 +135,24 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 |---|---|
 | [A shard stays unavailable after its only node accepts the loss of a table](bug-accepted-loss-dead-shard.md) | open |
 | [An unfinished cross-shard write keeps its purged values while a shard has no quorum](bug-acknowledged-value-stays.md) | open |
+| [A backup loaded with `--overwrite` before an import's undo keeps purged rows](bug-backup-overwrite-before-undo.md) | open |
 | [A shard whose three replicas found corruption after a split stays unavailable while its child serves](bug-corrupt-parent-blocks-recover.md) | open |
 | [Cutoffs wait behind the large multi-gets of their connection](bug-cutoff-behind-large-reads.md) | open |
 | [Erasure misses its deadline after an outage of all nodes that ends before it](bug-erasure-late-after-outage.md) | open |
+| [An import counts a restored copy as present, and another import then deletes it](bug-import-skips-restored-copy.md) | open |
+| [A third node is refused by a follower with two addresses in `--join`](bug-join-refused.md) | open |
 | [A node that lost its manifest does not rebuild a replica that fits on its disk](bug-kept-log-blocks-rebuild.md) | open |
 | [With 1,000 clients, a pause of 1 s is followed by seconds of high latency](bug-known-pause-recovery.md) | open |
 | [The two largest chaos scenarios have not passed](bug-large-scenarios-unproven.md) | open |
+| [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | open |
 | [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
+| [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | open |
+| [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
+| [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
+| [A refused rerun by the same client frees an interrupted purge's name](bug-refused-rerun-frees-name.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
@@ -152,15 +160,19 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A node cannot start on a disk without a free byte](bug-start-needs-free-space.md) | open |
 | [Many tenants that exhaust their quotas block the holds of other tenants](bug-tenants-fill-holds.md) | open |
 | [Two old disks and a founder that missed a growth serve as a cluster of three](bug-three-founders-serve.md) | open |
+| [A live row that an import's undo restores survives a purge with an earlier cutoff](bug-undo-renews-restored-rows.md) | open |
 | [A dead node that never held a replica delays every receipt](bug-unrelated-failure-delays-erasure.md) | open |
+| [A backup brought back the rows that an import had undone](bug-backup-restores-undone-rows.md) | partly fixed |
 | [A bad sector under a read, a snapshot or a precondition stops the node](bug-bad-sector-exit.md) | partly fixed |
 | [The checker can miss a lost row, and does not check failed preconditions](bug-checker-unknown-outcomes.md) | partly fixed |
 | [Clocks that stay ahead on most nodes shorten the history for good](bug-clock-step-shortens-history.md) | partly fixed |
+| [A purge among very compressible rows frees no space](bug-compressible-rows-hide-garbage.md) | partly fixed |
 | [A split's child kept its corrupt parent from recovering](bug-corrupt-child-blocks-recover.md) | partly fixed |
 | [Disks from when a cluster had one or two nodes served again after it had grown](bug-former-sole-voter-serves.md) | partly fixed |
 | [Many forwarded reads of large rows exceed the memory limit](bug-forwarded-read-memory.md) | partly fixed |
 | [A latest scan of several shards fails while a majority's disks take no log entries](bug-full-disk-first-page.md) | partly fixed |
 | [Erasure ignored a stopped node whose registration a recovery had given up](bug-given-up-registration-ignored.md) | partly fixed |
+| [An import counted rows as present that another import then undid](bug-import-skips-undone-rows.md) | partly fixed |
 | [A shard stayed in the joint configuration of a finished move, and recover did not help](bug-joint-configuration-stall.md) | partly fixed |
 | [The rebuild of a corrupt replica kept purged rows of other shards past the erasure deadline](bug-kept-log-delays-erasure.md) | partly fixed |
 | [The copy of a large kept log exceeds `--memory`, and delays the writes of other shards](bug-kept-log-rewrite-memory.md) | partly fixed |
@@ -176,10 +188,12 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Replicas of two recoveries that did not know each other waited for the operator](bug-recovery-conflict-unresolved.md) | partly fixed |
 | [The exhaustive check of rejoin omits some paths](bug-rejoin-check-bounds.md) | partly fixed |
 | [A machine that is restored with its memory passes for a paused one](bug-restored-machine-memory.md) | partly fixed |
+| [A purge of large rows with many versions passed the size limit](bug-size-limit-overwritten-rows.md) | partly fixed |
 | [Equally slow tables make leaderships and `status` flap](bug-slow-tables-flapping.md) | partly fixed |
 | [A snapshot needs disk space](bug-snapshot-needs-disk-space.md) | partly fixed |
 | [A client that stalls within a large message delays every other large message by a second](bug-stalled-message-delay.md) | partly fixed |
 | [One timestamp ahead of the clocks ends the ordering of a client's later writes](bug-timestamp-ahead-hides-others.md) | partly fixed |
+| [An import's undo gave a finished import's rows new timestamps](bug-undo-renews-finished-rows.md) | partly fixed |
 | [A request without a fence can still take effect after its caller has gone](bug-unfenced-sealed-purge.md) | partly fixed |
 | [Rows survived a purge during their import](bug-import-concurrent-purge.md) | unfixable |
 | [Import restores rows whose deletion left no trace in the cluster](bug-import-restores-deleted-rows.md) | unfixable |
@@ -272,6 +286,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Point deletes on a full disk make followers exit, and they cannot start again](bug-full-disk-node-exit.md) | fixed |
 | [A nearly full leader keeps its shards and blocks latest scans that another leader could serve](bug-full-leader-blocks-scans.md) | fixed |
 | [A full leader spends the space for its next start, and then cannot start](bug-full-leader-cannot-restart.md) | fixed |
+| [Rewrites that could not fit kept a full disk full](bug-futile-rewrites-keep-disk-full.md) | fixed |
 | [A voter that a given-up move had erased was not rebuilt](bug-given-up-move-erased-voter.md) | fixed |
 | [A catalog of a given-up history refused a voter of the recovered shard](bug-given-up-removal-trusted.md) | fixed |
 | [Tokens that a recovery gave up refused later drains and transfers](bug-given-up-tokens.md) | fixed |
@@ -295,6 +310,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [A Rejoin that a Current replica applied was not stored on an idle shard](bug-idle-rejoin-unstored.md) | fixed |
 | [An import's error for a bad line omitted the rows that a seal had refused](bug-import-bad-line-hides-seal.md) | fixed |
 | [A stalled import restored rows whose receipt had expired](bug-import-expired-receipt.md) | fixed |
+| [An import stopped with an unknown outcome after one leader failure](bug-import-fails-after-failover.md) | fixed |
 | [Import dropped new rows of a file without a header](bug-import-headerless-dropped.md) | fixed |
 | [A full temporary disk left a chunk out of the undo](bug-import-journal-full.md) | fixed |
 | [An import restored the rows of a purge that was resolved below the read threshold](bug-import-late-purge.md) | fixed |
@@ -312,6 +328,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Timed-out writes of an import escaped its undo](bug-import-unknown-writes-survive.md) | fixed |
 | [One crash right after `init` stopped the new cluster](bug-init-one-founder.md) | fixed |
 | [A command that waited for standard input ignored its first signal](bug-interrupt-at-prompt-ignored.md) | fixed |
+| [Ctrl-C on a pipeline sometimes committed the input read so far](bug-interrupted-pipeline-applies-half.md) | fixed |
 | [Commands stayed on an endpoint that was cut off from its peers](bug-isolated-endpoint-commands.md) | fixed |
 | [A founder without `--join` bypassed the guard for short lists](bug-join-guard-bypassed.md) | fixed |
 | [One shard's snapshot removed the kept files of all shards](bug-kept-files-removed-for-another-shard.md) | fixed |
@@ -362,7 +379,6 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Connections without a certificate made a TLS node exit](bug-peer-prefix-descriptors.md) | fixed |
 | [A pending sequence applied again with another ID timestamp](bug-pending-sequence-reuse.md) | fixed |
 | [Calls for an unavailable shard delayed those for healthy shards](bug-permit-starvation.md) | fixed |
-| [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | fixed |
 | [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
 | [A shard without a quorum delayed the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | fixed |
 | [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
@@ -372,11 +388,14 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [After a certificate renewal, an idle Python client's purge failed at once](bug-python-cutoff-after-renewal.md) | fixed |
 | [With TLS, the Python client could not use an endpoint of the form `dns:///host:port`](bug-python-endpoint-scheme.md) | fixed |
 | [Bad Python arguments raised foreign errors](bug-python-foreign-errors.md) | fixed |
+| [The Python client refused an intermediate authority in `ca.crt`](bug-python-intermediate-authority.md) | fixed |
 | [A Python purge of many spans got a late cutoff](bug-python-late-cutoff.md) | fixed |
 | [Python's retention call failed for a cutoff before 2020](bug-python-long-retention.md) | fixed |
 | [The Python client kept a silent connection](bug-python-silent-connection.md) | fixed |
+| [Four silent endpoints in a row used up a Python call's timeout](bug-python-silent-endpoints.md) | fixed |
 | [The Python client never finished a slow call if it had many endpoints](bug-python-slow-call-repeated.md) | fixed |
 | [An applied Python write raised TypeError](bug-python-type-error.md) | fixed |
+| [An overdue receipt named every node, although only one kept restarting](bug-receipt-blames-every-node.md) | fixed |
 | [A receipt omitted the hold that delayed it](bug-receipt-omits-hold.md) | fixed |
 | [After `recover`, a lost purge's receipt said `erased`, and its rerun removed nothing](bug-recover-named-purge-not-repeated.md) | fixed |
 | [A replica that returned after a recovery mixed the two histories, or overwrote the recovered one](bug-recover-replica-diverges.md) | fixed |
@@ -439,6 +458,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [After earlier link faults have healed, one cut link aborts every cross-shard write](bug-stale-relay-bypass.md) | fixed |
 | [A leader whose tables volume stalls keeps its leaderships](bug-stalled-tables.md) | fixed |
 | [Status left the directory out of its verdict](bug-status-ignores-directory.md) | fixed |
+| [A founder that was restarted just after it became ready needed `recover`](bug-stop-after-ready.md) | fixed |
 | [A purge on a stream without credit got a late cutoff](bug-stream-credit-cutoff.md) | fixed |
 | [A repair never ended if its target's disk filled or stalled](bug-stuck-learner.md) | fixed |
 | [A new table took the name of an absent one](bug-table-number-reuse.md) | fixed |
