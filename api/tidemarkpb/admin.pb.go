@@ -325,7 +325,9 @@ type ReplicaStatus struct {
 	// Why the replica, which is the leader, would refuse a put now. Normally empty.
 	PutRefusal string `protobuf:"bytes,11,opt,name=put_refusal,json=putRefusal,proto3" json:"put_refusal,omitempty"`
 	// Why no quorum can rely on the replica: "disk full" or "disk stalled". Normally empty.
-	DiskFault     string `protobuf:"bytes,12,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	DiskFault string `protobuf:"bytes,12,opt,name=disk_fault,json=diskFault,proto3" json:"disk_fault,omitempty"`
+	// The last entry of the replica's log, which may be uncommitted.
+	LastIndex     uint64 `protobuf:"varint,13,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *ReplicaStatus) GetDiskFault() string {
 		return x.DiskFault
 	}
 	return ""
+}
+
+func (x *ReplicaStatus) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 type GetClusterStatusRequest struct {
@@ -1821,7 +1830,7 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\x0elost_shard_ids\x18) \x03(\x04R\flostShardIds\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xb4\x03\n" +
+	"\x05value\x18\x02 \x01(\x01R\x05value:\x028\x01\"\xd3\x03\n" +
 	"\rReplicaStatus\x12(\n" +
 	"\x05route\x18\x01 \x01(\v2\x12.tidemark.v1.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1f\n" +
@@ -1839,7 +1848,9 @@ const file_api_tidemarkpb_admin_proto_rawDesc = "" +
 	"\vput_refusal\x18\v \x01(\tR\n" +
 	"putRefusal\x12\x1d\n" +
 	"\n" +
-	"disk_fault\x18\f \x01(\tR\tdiskFault\"z\n" +
+	"disk_fault\x18\f \x01(\tR\tdiskFault\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\r \x01(\x04R\tlastIndex\"z\n" +
 	"\x17GetClusterStatusRequest\x124\n" +
 	"\x16include_healthy_shards\x18\x01 \x01(\bR\x14includeHealthyShards\x12)\n" +
 	"\x10include_counters\x18\x02 \x01(\bR\x0fincludeCounters\"\xaa\x04\n" +

@@ -158,18 +158,16 @@ func (run *promotion) measurePromotion(harness *Harness) (elapsedMs float64, isM
 	digestTimestamp, err := run.scanRows(run.getShardSpan(0), client.ScanOptions{Limit: 1000})
 	harness.RequireNoError(err, "read from the old leader")
 	purges := run.startUndecidedPurges()
-	bufferedBytes := math.Inf(1)
-	for _, follower := range run.followers {
-		bufferedBytes = min(bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
-	}
-	if stopWatching(); !run.isHeld.Load() || bufferedBytes < 0.8*float64(bufferBytes) {
+	backlog := run.measureBacklog()
+	// The hold can end at any moment, so it is checked after the measurement.
+	if stopWatching(); !run.isHeld.Load() || backlog.bufferedBytes < 0.8*float64(bufferBytes) {
 		harness.PrintProgress("the leader lost a shard, or a follower flushed, before the kill")
 		run.setHold(false)
 		harness.RequireNoError(purges.Wait(), "finish the cross-shard purges")
 		run.checkHistory()
 		return 0, false
 	}
-	run.assertBacklog(bufferBytes)
+	run.assertBacklog(backlog, bufferBytes)
 
 	harness.PrintProgress("killing the leader of %d shards", run.shardCount)
 	startTime := time.Now()
@@ -240,20 +238,48 @@ func (run *promotion) startUndecidedPurges() *errgroup.Group {
 	return &purges
 }
 
-// assertBacklog checks that whichever follower wins has logged the backlog and applied none of it.
-func (run *promotion) assertBacklog(bufferBytes int) {
-	harness := run.harness
-	appliedCount, bufferedBytes := 0.0, math.Inf(1)
-	for _, follower := range run.followers {
-		harness.waitForCounter(follower, "store_log_written_bytes", harness.SumCounter("store_log_written_bytes", run.leader)*0.99)
-		appliedCount = max(appliedCount, harness.SumCounter("store_engine_tombstone_count", follower))
-		bufferedBytes = min(bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
+// promotionBacklog has the worst values among the followers, and the leader's committedCount.
+type promotionBacklog struct{ appliedCount, committedCount, bufferedBytes float64 }
+
+// getLastIndexes returns the end of node's log for each shard with a backlog.
+func (run *promotion) getLastIndexes(node *local.Node) map[uint64]uint64 {
+	lastIndexes := map[uint64]uint64{}
+	for _, replica := range run.harness.GetNodeStatus(node).Replicas {
+		if shard := replica.Route.Shard; len(shard.End) > 0 {
+			lastIndexes[shard.Id] = replica.LastIndex
+		}
 	}
-	committedCount := harness.SumCounter("store_engine_tombstone_count", run.leader)
-	harness.ExpectAtMost(run.name+"_applied_range_deletes", appliedCount, 0)
-	harness.ExpectAtLeast(run.name+"_unapplied_range_deletes", committedCount, float64(run.rangeDeleteCount))
+	return lastIndexes
+}
+
+// measureBacklog first waits until every follower has logged the backlog.
+func (run *promotion) measureBacklog() promotionBacklog {
+	harness, backlog := run.harness, promotionBacklog{bufferedBytes: math.Inf(1)}
+	expectedIndexes := run.getLastIndexes(run.leader)
+	for _, follower := range run.followers {
+		harness.WaitUntil("the follower has logged the backlog", recoveryTimeout, func() error {
+			lastIndexes := run.getLastIndexes(follower)
+			for shardID, expected := range expectedIndexes {
+				if lastIndexes[shardID] < expected && run.isHeld.Load() {
+					return fmt.Errorf("the log of shard %d on node %d ends at %d, expected %d", shardID, follower.ID, lastIndexes[shardID], expected)
+				}
+			}
+			return nil
+		})
+		backlog.appliedCount = max(backlog.appliedCount, harness.SumCounter("store_engine_tombstone_count", follower))
+		backlog.bufferedBytes = min(backlog.bufferedBytes, harness.SumCounter("store_engine_buffer_bytes", follower))
+	}
+	backlog.committedCount = harness.SumCounter("store_engine_tombstone_count", run.leader)
+	return backlog
+}
+
+// assertBacklog checks that whichever follower wins has applied none of the backlog.
+func (run *promotion) assertBacklog(backlog promotionBacklog, bufferBytes int) {
+	harness := run.harness
+	harness.ExpectAtMost(run.name+"_applied_range_deletes", backlog.appliedCount, 0)
+	harness.ExpectAtLeast(run.name+"_unapplied_range_deletes", backlog.committedCount, float64(run.rangeDeleteCount))
 	harness.RecordMetric(run.name+"_unapplied_write_mib", float64(run.backlogBytes)/(1<<20))
-	harness.ExpectAtLeast(run.name+"_write_buffer_mib", bufferedBytes/(1<<20), 0.8*float64(bufferBytes)/(1<<20))
+	harness.ExpectAtLeast(run.name+"_write_buffer_mib", backlog.bufferedBytes/(1<<20), 0.8*float64(bufferBytes)/(1<<20))
 }
 
 // compareStates checks the state at timestamp after the drain, after flushes and compactions, and

@@ -99,7 +99,7 @@ func (status *Status) MakeReport() *pb.ReplicaStatus {
 	return &pb.ReplicaStatus{
 		Route:    &pb.Route{Shard: status.Descriptor, LeaderNodeId: uint32(status.Leader), Term: status.Term},
 		IsLeader: status.IsLeader, IsVerified: status.IsDurablyVerified, WaitReason: status.WaitReason, AppliedIndex: status.AppliedIndex,
-		LagNanoseconds: uint64(status.Lag), HasLostData: status.HasLostData, Incarnation: uint64(status.Incarnation),
+		LagNanoseconds: uint64(status.Lag), HasLostData: status.HasLostData, Incarnation: uint64(status.Incarnation), LastIndex: status.LastIndex,
 	}
 }
 
