@@ -146,3 +146,28 @@ func TestNamedPurgeReleasesItsClaimOnlyAfterACertainRefusal(t *testing.T) {
 		require.Equal(t, codes[1] == diskFull, writes[len(writes)-1].Purge.ReleasesClaim)
 	}
 }
+
+func TestRequestsOfANamedPurgeShareARunIDThatItsRerunLacks(t *testing.T) {
+	cluster := startScriptedCluster(t, func(_ uint32, request *pb.Request) *pb.Response {
+		if request.Write.GetPurge().GetClaimsOnly() {
+			return &pb.Response{Write: &pb.WriteResponse{Cutoff: testTimestamp}}
+		}
+		return &pb.Response{Error: pb.NewError(pb.ErrorCode_ERROR_CODE_DISK_FULL, "injected")}
+	})
+	client, batch := cluster.dial(t, Options{}), makeNamedPurge()
+	for range 2 {
+		_, err := client.Write(t.Context(), batch)
+		require.ErrorIs(t, err, ErrDiskFull)
+	}
+	sequencesByRun := map[uint64]map[uint64]bool{} // An attempt may be sent twice.
+	for _, write := range cluster.waitForWrites(t, 6) {
+		if sequencesByRun[write.Purge.RunId] == nil {
+			sequencesByRun[write.Purge.RunId] = map[uint64]bool{}
+		}
+		sequencesByRun[write.Purge.RunId][write.Id.Sequence] = true
+	}
+	require.Len(t, sequencesByRun, 2)
+	for _, sequences := range sequencesByRun {
+		require.Len(t, sequences, 3, "a claim, a write and a release")
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -82,6 +83,7 @@ func (client *Client) startWrite(ctx context.Context, batch *Batch, startTime ti
 	}
 	if write.Purge.GetName() != "" {
 		write.Purge = proto.CloneOf(write.Purge)
+		write.Purge.RunId = rand.Uint64() | 1
 		if write.Purge.ClaimsOnly = !write.Purge.Seal; batch.cutoff == 0 {
 			write.Purge.RequiresClaim, write.Purge.CutoffArgument = true, pb.DefaultCutoffArgument
 		}

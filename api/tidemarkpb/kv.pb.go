@@ -851,9 +851,12 @@ type PurgeOptions struct {
 	ClaimsOnly bool `protobuf:"varint,13,opt,name=claims_only,json=claimsOnly,proto3" json:"claims_only,omitempty"`
 	// For the write after claims_only: a refusal leaves the name with its cutoff, because the response may be lost.
 	KeepsClaim bool `protobuf:"varint,14,opt,name=keeps_claim,json=keepsClaim,proto3" json:"keeps_claim,omitempty"`
-	// With claims_only: free the name instead, after this client's write with keeps_claim was refused and no attempt
+	// With claims_only: free the name instead, after this run's write with keeps_claim was refused and no attempt
 	// has an unknown outcome. The cutoff of an earlier run stays, unless a seal or the precondition refused the write.
 	ReleasesClaim bool `protobuf:"varint,15,opt,name=releases_claim,json=releasesClaim,proto3" json:"releases_claim,omitempty"`
+	// For a named write: a random number that all requests of one run share. A run frees only its own claim.
+	// If zero, id.client_id is used, which does not separate the runs of one client.
+	RunId         uint64 `protobuf:"fixed64,16,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +966,13 @@ func (x *PurgeOptions) GetReleasesClaim() bool {
 		return x.ReleasesClaim
 	}
 	return false
+}
+
+func (x *PurgeOptions) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -2800,7 +2810,7 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\x11.tidemark.v1.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\x96\x03\n" +
+	"\x05fence\x18\x03 \x01(\x06R\x05fence\"\xad\x03\n" +
 	"\fPurgeOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vallow_large\x18\x02 \x01(\bR\n" +
@@ -2816,7 +2826,8 @@ const file_api_tidemarkpb_kv_proto_rawDesc = "" +
 	"claimsOnly\x12\x1f\n" +
 	"\vkeeps_claim\x18\x0e \x01(\bR\n" +
 	"keepsClaim\x12%\n" +
-	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\"\x8e\x01\n" +
+	"\x0ereleases_claim\x18\x0f \x01(\bR\rreleasesClaim\x12\x15\n" +
+	"\x06run_id\x18\x10 \x01(\x06R\x05runId\"\x8e\x01\n" +
 	"\rWriteResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x06R\x0fcommitTimestamp\x12\x16\n" +
 	"\x06cutoff\x18\x02 \x01(\x06R\x06cutoff\x12\x19\n" +

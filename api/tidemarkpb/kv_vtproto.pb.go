@@ -625,6 +625,14 @@ func (m *PurgeOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ReleasesClaim {
 		i--
 		if m.ReleasesClaim {
@@ -2645,6 +2653,9 @@ func (m *PurgeOptions) SizeVT() (n int) {
 	}
 	if m.ReleasesClaim {
 		n += 2
+	}
+	if m.RunId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4829,6 +4840,16 @@ func (m *PurgeOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReleasesClaim = bool(v != 0)
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10196,6 +10217,16 @@ func (m *PurgeOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReleasesClaim = bool(v != 0)
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,7 +46,7 @@ func (service *Service) newNamedWrite(write *pb.WriteRequest, respond store.Resp
 		Fingerprint: computeClaimFingerprint(write, false), Cutoff: write.Cutoff, CutoffArgument: write.Purge.CutoffArgument,
 	}
 	named.proposed.Id = named.deriveID(write.Id)
-	named.proposed.ClientId = cmp.Or(write.Id.GetClientId(), named.proposed.Id.ClientId)
+	named.proposed.ClientId = cmp.Or(write.Purge.RunId, write.Id.GetClientId(), named.proposed.Id.ClientId)
 	if write.Cutoff == 0 {
 		named.cutoffFailure = pb.NewError(pb.ErrorCode_ERROR_CODE_CUTOFF_TIMEOUT,
 			"the default cutoff was not fixed in time, and no earlier run has claimed the name %q; nothing was removed", named.name)
@@ -214,7 +214,7 @@ func (named *namedWrite) checkFirstRun() *pb.Error {
 	return named.cutoffFailure
 }
 
-// isRetryOfClaim reports whether the claim's client is repeating its run under a new ID, as it does after an abort.
+// isRetryOfClaim reports whether the claim's run continues under a new ID, as it does after claims_only or an abort.
 // Each attempt of a purge with a seal has another cutoff, which no rerun uses.
 func (named *namedWrite) isRetryOfClaim() bool {
 	return named.claim.ClientId == named.proposed.ClientId && (named.write.Purge.Seal || named.claim.Cutoff == named.proposed.Cutoff)
@@ -247,10 +247,11 @@ func (named *namedWrite) takeOverClaim() {
 // inheritClaim completes the claim's run, whose ID cannot commit any more or was given up.
 func (named *namedWrite) inheritClaim() {
 	if claim := named.claim; !named.respondIfFailed(named.checkClaimedCutoff()) {
+		isNewRun := named.write.Purge.ClaimsOnly || !named.isRetryOfClaim() // Without a run_id, claims_only still starts a run.
 		named.claimAndSend(&purgepb.Claim{
 			Fingerprint: named.proposed.Fingerprint, Cutoff: named.getRerunCutoff(),
 			CutoffArgument: claim.CutoffArgument, Id: named.proposed.Id, ClientId: named.proposed.ClientId,
-			IsInherited: claim.IsInherited || named.isGivenUp || !named.isRetryOfClaim(),
+			IsInherited: claim.IsInherited || named.isGivenUp || isNewRun,
 		})
 	}
 }
@@ -307,7 +308,7 @@ func (named *namedWrite) keepsClaim(claim *purgepb.Claim) bool {
 	return claim.IsInherited || named.write.Purge.KeepsClaim
 }
 
-// releaseClaim frees the name as the refusal of the client's write would have without keeps_claim.
+// releaseClaim frees the name as the refusal of the run's write would have without keeps_claim.
 func (named *namedWrite) releaseClaim() {
 	respond := func() { named.respond(&pb.Response{Write: &pb.WriteResponse{}}) }
 	claim := named.claim

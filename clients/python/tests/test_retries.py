@@ -288,3 +288,21 @@ def test_rerun_has_the_first_cutoff_only_if_the_refusal_was_lost(
     client.put(f"{name}/rows/new".encode(), b"")
     client.write(batch)
     assert client.count_rows(span) == int(is_refusal_lost)
+
+
+def test_refused_rerun_by_the_same_client_keeps_the_cutoff(client: Client, proxy: Proxy, proxied: Client) -> None:
+    name, span = "refused-rerun", Span.from_prefix(b"refused-rerun/")
+    cutoff = client.put(b"refused-rerun/old", b"").commit_timestamp
+    proxy.forwards_claims, proxy.faults = True, [kv_pb2.ERROR_CODE_REQUEST_EXPIRED, kv_pb2.ERROR_CODE_DISK_FULL]
+    with pytest.raises(tidemark.OutcomeUnknownError):
+        proxied.delete_range(span, name=name, cutoff=cutoff)
+    first_run_ids = {write.purge.run_id for write in proxy.writes}
+    client.put(b"refused-rerun/new", b"")
+    proxy.writes.clear()
+    with pytest.raises(tidemark.DiskFullError):
+        proxied.delete_range(span, name=name, cutoff=cutoff)
+    assert client.delete_range(span, name=name).cutoff == cutoff
+    assert client.count_rows(span) == 1
+    rerun_ids = {write.purge.run_id for write in proxy.writes}
+    assert len(first_run_ids) == len(rerun_ids) == 1
+    assert first_run_ids != rerun_ids

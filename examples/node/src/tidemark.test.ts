@@ -202,6 +202,28 @@ test("a named purge releases its claim only after a certain refusal", async (con
   }
 });
 
+test("a refused run frees only a name that it has claimed itself", async (context) => {
+  const target = db as unknown as { sendWrite(batch: Batch, ...rest: unknown[]): Promise<unknown> };
+  const sendWrite = target.sendWrite.bind(db);
+  for (const codes of [["DISK_FULL"], ["OUTCOME_UNKNOWN", "DISK_FULL"]]) {
+    const { commitTimestamp: cutoff } = await putAll();
+    const purge = { name: `failed with ${codes}` };
+    const runIds = new Set<unknown>();
+    for (const code of codes) {
+      context.mock.method(target, "sendWrite", (batch: Batch, ...rest: unknown[]) => {
+        runIds.add(batch.purge?.runId);
+        return batch.purge?.keepsClaim ? Promise.reject(new TidemarkError(code, "injected")) : sendWrite(batch, ...rest);
+      });
+      await assert.rejects(db.write({ rangeDeletes: [span], cutoff, purge }), { code });
+      context.mock.restoreAll();
+    }
+    await putAll();
+    await db.write({ rangeDeletes: [span], purge });
+    assert.deepEqual(await listKeys(), codes.includes("OUTCOME_UNKNOWN") ? keys : []);
+    assert.equal(runIds.size, codes.length);
+  }
+});
+
 test("a scan without a span is refused", async () => {
   for (const request of [{}, { span: null }]) {
     await assert.rejects(db.scanRows(request).next(), { code: "INVALID_ARGUMENT", message: /^span is/ });

@@ -71,6 +71,11 @@ export class TidemarkError extends Error {
   }
 }
 
+/** Returns a random 64-bit number other than zero. */
+function generateId(): string {
+  return (randomBytes(8).readBigUInt64LE() | 1n).toString();
+}
+
 function makeInterruptionError(refusal: TidemarkError): TidemarkError {
   const message = "the purge removed nothing, but was interrupted, and its name may keep this run's cutoff";
   return new TidemarkError("UNAVAILABLE", `${message}: ${refusal.message}`);
@@ -168,7 +173,7 @@ export class Tidemark {
   private clusterId?: string;
   private readonly cutoffTimeoutMs: number;
   private isClosed = false;
-  private readonly clientId = (randomBytes(8).readBigUInt64LE() | 1n).toString();
+  private readonly clientId = generateId();
   private lastSequence = 0;
   /** Iterates in insertion order, which is ascending. */
   private readonly unansweredSequences = new Set<number>();
@@ -209,6 +214,9 @@ export class Tidemark {
       );
     }
     const deadline = Date.now() + CALL_TIMEOUT_MS;
+    if (batch.purge?.name) {
+      batch.purge.runId = generateId();
+    }
     if (batch.purge?.name && !batch.purge.seal) {
       // The name gets its cutoff first, so that the rerun after an unknown outcome cannot take a later one.
       const earlier = await this.sendWrite({ ...batch, purge: { ...batch.purge, claimsOnly: true } }, deadline).catch((error: TidemarkError) => {

@@ -35,7 +35,7 @@ type Claim struct {
 	CutoffArgument string `protobuf:"bytes,4,opt,name=cutoff_argument,json=cutoffArgument,proto3" json:"cutoff_argument,omitempty"`
 	// Set if id has taken over from an interrupted run, whose cutoff a refusal of id must keep.
 	IsInherited bool `protobuf:"varint,5,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
-	// The client ID of the request that stored the claim. Zero in the claims of older releases.
+	// The run_id of the request that stored the claim, or else its client ID. Zero in the claims of older releases.
 	ClientId      uint64 `protobuf:"fixed64,6,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -148,8 +148,8 @@ class Client:
         try:
             if request.range_deletes and not request.cutoff and not request.purge.seal:
                 self._set_default_cutoff(request, start_time)
-            if request.purge.name and not request.purge.seal:
-                request.purge.claims_only = True
+            if request.purge.name:
+                request.purge.run_id, request.purge.claims_only = secrets.randbits(64) | 1, not request.purge.seal
             while True:
                 if request.purge.seal:
                     request.purge.fence.CopyFrom(self._fetch_fence(request.range_deletes, retry))
