@@ -147,12 +147,10 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two old disks serve if one is a copy of the first learner](bug-learner-copy-votes.md) | open |
 | [The copy that a moved sole node left behind serves after its cluster has grown](bug-left-behind-copy-serves.md) | open |
 | [`local start` times out after an upgrade and a reboot if the shards had not grown](bug-local-long-list.md) | open |
-| [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | open |
 | [Behind 100,000 tombstones, a first scan and scans at varying timestamps are over 10 times slower](bug-overlap-read-latency.md) | open |
 | [A tenant with many shards makes other tenants' exports fail](bug-permits-per-shard-overload.md) | open |
 | [Point deletes of a few large rows free no space](bug-point-delete-reclamation.md) | open |
 | [After a power loss, a shard waits for a voter that a given-up move has erased](bug-power-loss-waits-for-erased-voter.md) | open |
-| [A refused rerun by the same client frees an interrupted purge's name](bug-refused-rerun-frees-name.md) | open |
 | [An election on slow disks sometimes takes longer than its syncs explain](bug-slow-disk-election.md) | open |
 | [Followers that fell behind on full disks cannot take part in a failover](bug-spent-followers-block-failover.md) | open |
 | [A shard's bound keeps the key of an erased row](bug-split-key-outlives-erasure.md) | open |
@@ -201,6 +199,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Purges fail with CUTOFF_TIMEOUT during a pause that puts outlast](bug-known-cutoff-timeout.md) | unfixable |
 | [`recover` with an old disk loses acknowledged writes](bug-known-recover-old-disk.md) | unfixable |
 | [One dead node and two reboots stop a shard, although four nodes run](bug-known-two-reboots.md) | unfixable |
+| [With an old client, a named purge with an unknown outcome loses its cutoff](bug-old-client-loses-cutoff.md) | unfixable |
 | [The name of a purge of release 0.1.0 keeps a hash of erased values](bug-old-name-keeps-value-hash.md) | unfixable |
 | [Nodes that `recover` excludes keep serving while they are partitioned](bug-recovery-partitioned-history.md) | unfixable |
 | [A request ID that is reused for another home shard applies again](bug-reused-request-id.md) | unfixable |
@@ -274,8 +273,8 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Three wrong clocks of a large cluster set a restarted node's time](bug-first-clocks-of-large-cluster.md) | fixed |
 | [The first `recover` failed after one of two nodes had rebooted](bug-first-recover-fails.md) | fixed |
 | [A cluster of five shrank to four voters](bug-five-nodes-shrink.md) | fixed |
-| [Five voters became four after an address was reused](bug-five-voters-shrink.md) | fixed |
 | [Five new voters became four if the directory's leader was lost at once](bug-five-voters-shrink-early.md) | fixed |
+| [Five voters became four after an address was reused](bug-five-voters-shrink.md) | fixed |
 | [A node exits if another program fills its disk](bug-foreign-full-disk-exit.md) | fixed |
 | [A repaired or restored node forgot its removed replicas](bug-forgotten-replica-removal.md) | fixed |
 | [The simulation expected a former sole voter to start on an old disk by itself](bug-former-sole-voter-restored.md) | fixed |
@@ -381,6 +380,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Calls for an unavailable shard delayed those for healthy shards](bug-permit-starvation.md) | fixed |
 | [A reused buffer widened a prefix span](bug-prefix-span-aliasing.md) | fixed |
 | [A shard without a quorum delayed the erasure of other shards' rows](bug-prepared-write-delays-erasure.md) | fixed |
+| [The short `promotion` scenario failed by chance](bug-promotion-test-race.md) | fixed |
 | [A paused node stalled calls on seals, holds and receipts](bug-purge-call-paused-node.md) | fixed |
 | [The Go client sent holds and seals to another cluster](bug-purge-calls-other-cluster.md) | fixed |
 | [A purge name in the form of a purge ID reported the erasure of another purge](bug-purge-name-read-as-id.md) | fixed |
@@ -405,6 +405,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [Two refused drains left the node draining](bug-refused-drain-applied.md) | fixed |
 | [A refused purge kept its name and cutoff](bug-refused-name-claim.md) | fixed |
 | [A refused purge had sealed its spans](bug-refused-purge-seals.md) | fixed |
+| [A refused rerun by the same client freed an interrupted purge's name](bug-refused-rerun-frees-name.md) | fixed |
 | [After a restart, the rows of a released hold stayed readable past their deadline](bug-release-after-restart.md) | fixed |
 | [Purges with a seal starve a removal, which then blocks every creation in its span](bug-removal-starved-by-sealing-purges.md) | fixed |
 | [Two full or stopped nodes leave a shard unrepaired beside a free node](bug-repair-blocked-by-copysets.md) | fixed |
