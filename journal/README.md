@@ -421,6 +421,7 @@ at the time of the decision, and a later entry can replace an earlier one. [Each
 | [The restart before a growth from two nodes to three stopped the cluster](bug-restart-needs-recover.md) | fixed |
 | [The directory refused every report of a machine that was restored with its memory](bug-restored-memory-reports-refused.md) | fixed |
 | [A first segment that was put back hid the rest of the log](bug-returned-segment-hides-log.md) | fixed |
+| [Manifests that returned after later checkpoints lost acknowledged writes](bug-returned-manifest-after-checkpoint.md) | fixed |
 | [A node that returned without replicas caused a split](bug-returning-node-split.md) | fixed |
 | [The simulation took a rewritten log for an unsynced one](bug-rewritten-log-looked-unsynced.md) | fixed |
 | [A repeated `role delete` reported a missing role that a node could still honor](bug-role-delete-repeat.md) | fixed |

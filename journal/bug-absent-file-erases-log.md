@@ -26,7 +26,7 @@ corruption found at run time turned, with an old manifest, the loss of one shard
 
 **Limits.** After a reboot, a missing last segment looks like an old copy of the disk.
 Kept files give way to a leader's snapshot that does not fit, [once every shard has a leader](bug-kept-files-removed-for-another-shard.md). The log is [no longer copied](bug-one-bit-refuses-start.md). Later testers found [a skipped copy](bug-set-aside-no-room.md), [ignored segments](bug-returned-segment-hides-log.md),
-[reused table numbers](bug-table-number-reuse.md) and [a blocked recovery](bug-corrupt-child-blocks-recover.md).
+[reused table numbers](bug-table-number-reuse.md), [an early truncation](bug-returned-manifest-after-checkpoint.md) and [a blocked recovery](bug-corrupt-child-blocks-recover.md).
 
 **Tests.** `TestFileThatIsAbsentOnThreeNodesForOneStartLosesNoWrite` (13 of its 16 cases failed), `TestTwoKeptLogsAreRepairedWithoutALeaderOrAnOperator`, `TestOrphanLogRecordsItsLossOnce`,
 `TestSetAsideSegmentsAreRemovedAfterTheRepair`, `TestSecondCorruptManifestKeepsTheFirst`, `TestSoleVoterLosesNothingIfAFileIsAbsentForOneStart`,

@@ -11,7 +11,7 @@ State: fixed
 **Fix:** A replica reports that it is verified only once the record is synced. Votes and acknowledgements are unchanged. A node that is stopped before it is ready still waits, so the manual's step names that condition.
 
 **First version:** It delayed `Status.IsVerified` itself, which placement and the tests' waits also read. Two scripted tests of `internal/store` then failed, presumably because their schedules
-moved by one sync. That is not traced, and is [a lead](untried-leads.md). The fix delays only what operators see.
+moved by one sync. One showed [a loss of writes](bug-returned-manifest-after-checkpoint.md). The other is not traced, and is [a lead](untried-leads.md). The fix delays only what operators see.
 
 **A weakened check, undone:** The simulation had been changed to restart a founder only while no sync was pending, which no operator can see. It again restarts it once it is verified.
 

@@ -219,3 +219,80 @@ func TestSoleVoterBehindItsWitnessServesAfterTheStepsThatItsErrorNames(t *testin
 	cluster.recoverShard()
 	cluster.requireLoggedWrites()
 }
+
+// A peer's snapshot lets the three holders apply and checkpoint their logs without a leader. The manifests that return replace those checkpoints.
+func TestManifestsThatReturnAfterLaterCheckpointsLoseNoWrite(t *testing.T) {
+	const childID = testShardID + 1
+	for _, name := range []string{"old log", "large log", "absent tables"} {
+		t.Run(name, func(t *testing.T) {
+			isChildWritten := name == "large log"
+			cluster := startTestCluster(t, 5)
+			if isChildWritten {
+				cluster.splitShard("m", childID)
+				cluster.world.RunFor(time.Second)
+			}
+			leader, followers := cluster.waitForLeader(), cluster.listFollowers()
+			holders := []*testNode{leader, followers[0], followers[1]}
+			followers[2].kill()
+			followers[3].kill()
+			keys := []string{"a", "b", "c"}
+			for _, key := range keys {
+				cluster.put(key, "acknowledged")
+				for _, node := range holders { // Each key gets its own segment.
+					node.kill()
+					cluster.startNode(node)
+				}
+			}
+			var restorers []func()
+			var savedIndex uint64
+			for _, node := range holders {
+				savedIndex = max(savedIndex, node.store.shardsByID[testShardID].replica.GetCheckpointState().AppliedIndex)
+				node.kill()
+				restoreManifest := node.removeAndSave(t, testManifestPath)
+				if restorers = append(restorers, restoreManifest); name == "absent tables" { // The whole directory is copied again later.
+					restoreManifest()
+					restorers = append(restorers, node.removeAndSave(t, node.listFiles(".table")...))
+				}
+			}
+			cluster.startNodes()
+			cluster.world.RunFor(5 * time.Second)
+			for _, node := range holders {
+				node.process.Post(node.store.shardsByID[testShardID].replica.RequestCheckpoint)
+			}
+			if isChildWritten {
+				cluster.sendPermit(cluster.makePermit(childID))
+				for range 3 {
+					cluster.fillShard()
+				}
+				cluster.world.RunFor(5 * time.Second)
+				for _, node := range holders {
+					require.Less(t, node.store.log.GetBytes(), 2*node.store.options.Budgets.LogBytes, "the shard without a leader pins the log")
+				}
+			}
+			cluster.world.RunFor(time.Minute)
+			require.Nil(t, cluster.findLeader(testShardID))
+			for _, node := range holders {
+				require.Greater(t, node.store.shardsByID[testShardID].replica.GetCheckpointState().AppliedIndex, savedIndex)
+				if name == "absent tables" {
+					require.Less(t, node.store.log.GetPinnedSegmentAge(), 30*time.Second, "the shard without a leader delays the erasure of other shards")
+				}
+			}
+
+			for _, node := range cluster.nodes {
+				node.kill()
+			}
+			for _, restoreFile := range restorers {
+				restoreFile()
+			}
+			cluster.startNodes()
+			cluster.recoverShard()
+			for _, key := range keys {
+				require.Equal(t, "acknowledged", cluster.get(key), key)
+			}
+			if isChildWritten {
+				cluster.sendPermit(cluster.makePermit(childID))
+				require.NotEmpty(t, cluster.get("row399"))
+			}
+		})
+	}
+}

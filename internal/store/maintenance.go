@@ -236,6 +236,14 @@ func (store *Store) releasePins(pins []raftlog.Pin, logBytes int64, waitsForFoll
 		case mayRewrite && local == nil && store.log.FindKeptGroup(pin.Key) != nil:
 			rewriteGroup(store.log.FindKeptGroup(pin.Key))
 		case pinning == nil || pinning.GetID() != pin.Key.ReplicaID:
+		case store.loss.isAffected(pin.Key.ShardID) && !store.isAdmitted(pin.Key.ShardID) && !store.loss.offeredShards[pin.Key.ShardID]:
+			// A manifest that returns replaces the later checkpoints, and no leader has shown that the entries in them are no last copy.
+			// The admission usually precedes isUrgent, which saves the rewrite.
+			if mayRewrite && isUrgent {
+				rewriteGroup(pinning.GetLogGroup())
+			} else if isErasureDue {
+				rewriteSmallGroup(pinning.GetLogGroup())
+			}
 		case logBytes <= store.getSnapshotLogLimit() && pinning.GetReplicatedIndex() < pin.LastIndex && store.isLogNeededBySnapshot(pinning):
 			// The entries after the snapshot would otherwise keep those of other shards for as long as it takes.
 			if group := pinning.GetLogGroup(); isErasureDue && !waitsForFollowers {
